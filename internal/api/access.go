@@ -33,7 +33,7 @@ const (
 type IssueRequest struct {
 	Role trust.Role
 	Name string
-	// Scope is the pattern of the names that a token may enrol.
+	// Scope is as in trust.Identity.
 	Scope string
 	// Lifetime is ignored for a host.
 	Lifetime  time.Duration

@@ -34,9 +34,20 @@ type holder struct {
 	Site    string            `json:"site"`
 	Key     trust.Fingerprint `json:"key"`
 	Expires time.Time         `json:"expires"`
+	Scope   string            `json:"scope,omitempty"`
 }
 
-func holderOf(id trust.Identity) holder { return holder{id.Role, id.Name, id.Site, id.Key, id.Expires} }
+func holderOf(id trust.Identity) holder {
+	return holder{id.Role, id.Name, id.Site, id.Key, id.Expires, id.Scope}
+}
+
+func describeHolder(id trust.Identity) string {
+	words := fmt.Sprintf("%s, key %s, expires %s", id, id.Key, expiry(id.Expires))
+	if id.Scoped() {
+		words += ", only for the hosts " + id.Scope
+	}
+	return words
+}
 
 func credentialShowCommand(a *app) *cobra.Command {
 	var root bool
@@ -54,7 +65,7 @@ func credentialShowCommand(a *app) *cobra.Command {
 				return err
 			}
 			id := profile.Credentials.Identity()
-			return a.result(holderOf(id), "%s, key %s, expires %s", id, id.Key, expiry(id.Expires))
+			return a.result(holderOf(id), "%s", describeHolder(id))
 		},
 	}
 	cmd.Flags().BoolVar(&root, "root", false, "print the mesh's root certificate instead, for a browser or a monitor")
@@ -111,6 +122,9 @@ func printCredentials(a *app, list []api.Credential) error {
 	}
 	table := ui.NewTable(a.stdout, "ROLE", "NAME", "KEY", "SITE", "EXPIRES", "STATE", "ISSUED BY")
 	for _, c := range list {
+		if c.Scope != "" && c.Role.MayHaveScope() {
+			c.Name += " (" + c.Scope + ")"
+		}
 		table.Row(c.Role, c.Name, c.Key, cmp.Or(c.Site, "all"), expiry(c.Expires), c.State, issuer(c))
 	}
 	return table.Flush()

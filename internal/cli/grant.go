@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,12 +52,34 @@ func operatorCommand(a *app) *cobra.Command {
   admin      also changes things, at the site named by --site only; what it forgets
              there, and its policies, take effect at every site
 
+With --hosts, a viewer or restorer sees only those hosts, by any command and in the console.
+A profile that is written again over the same person's keeps its scope, unless you give --hosts.
+
 "meshvault kit admin" makes an administrator of every site.`
+	add.Example = `  meshvault operator add desk --role restorer --hosts 'files-*' 'print-*' --out desk.profile`
+	hosts := add.Flags().StringArray("hosts", nil, "confine a viewer or restorer to the hosts that match this `pattern`, and any that follow it")
+	add.Args = func(cmd *cobra.Command, args []string) error {
+		if len(*hosts) == 0 {
+			return cobra.ExactArgs(1)(cmd, args)
+		}
+		return cobra.MinimumNArgs(1)(cmd, args)
+	}
 	add.Flags().StringVar((*string)(&req.Role), "role", "", "viewer, restorer or admin")
 	require(add, "role")
-	add.PreRunE = func(*cobra.Command, []string) error {
+	add.PreRunE = func(cmd *cobra.Command, args []string) error {
 		if !slices.Contains([]trust.Role{trust.Viewer, trust.Restorer, trust.Admin}, req.Role) {
 			return errors.New("--role must be viewer, restorer or admin")
+		}
+		if patterns := slices.Concat(*hosts, args[1:]); len(patterns) == 0 {
+			if old, same := profileOf(cmd.Flag("out").Value.String(), req.Role, args[0]); same {
+				req.Scope = old.Credentials.Identity().Scope
+			}
+		} else if !req.Role.MayHaveScope() {
+			return errors.New("an administrator can't be given a scope: --hosts is for a viewer or a restorer")
+		} else if err := api.CheckHostPatterns(patterns...); err != nil {
+			return err
+		} else if !slices.Contains(patterns, "*") {
+			req.Scope = strings.Join(patterns, " ")
 		}
 		if req.Role == trust.Admin && a.siteName == "" {
 			return errors.New("name the administrator's site with --site, or make one for every site with: meshvault kit admin")
@@ -228,5 +251,5 @@ func reportGrant(a *app, profile *config.Profile, path, verb string) error {
 	return a.result(struct {
 		holder
 		Profile string `json:"profile"`
-	}{holderOf(id), path}, "%s %s: %s, key %s, expires %s", verb, path, id, id.Key, expiry(id.Expires))
+	}{holderOf(id), path}, "%s %s: %s", verb, path, describeHolder(id))
 }

@@ -100,7 +100,10 @@ var ofAnyMachines = []string{
 }
 
 // screen sends every other call on from a site's old machines, since a caller may have the addresses of both sets.
-func (f *front) screen(path string) error {
+func (f *front) screen(caller trust.Identity, path string) error {
+	if err := checkScope(caller, path); err != nil {
+		return err
+	}
 	if slices.Contains(ofAnyMachines, path) {
 		return nil
 	}
@@ -112,23 +115,22 @@ func (f *front) maySpeak() (err error) {
 	return err
 }
 
-// ownHost returns the host that a call is about. A host may name only itself,
-// and means itself if it names none.
+// ownHost returns the host that a call is about. A caller may name only one that it sees,
+// and a host means itself if it names none.
 func ownHost(ctx context.Context, host string) (string, error) {
 	caller := rpc.Caller(ctx)
-	if caller.Role != trust.Host {
-		return host, nil
-	}
-	if host != "" && host != caller.Name {
+	switch {
+	case host != "" && !caller.Sees(host):
 		return "", rpc.Errorf(rpc.Denied, "%s may not act for host %.80q", caller, host)
+	case caller.Role == trust.Host:
+		return caller.Name, nil
 	}
-	return caller.Name, nil
+	return host, nil
 }
 
 // mayKnow reports whether the caller may learn that the snapshot exists.
 func mayKnow(ctx context.Context, e catalog.Entry) bool {
-	_, err := ownHost(ctx, e.Snapshot.Host)
-	return err == nil
+	return rpc.Caller(ctx).Sees(e.Snapshot.Host)
 }
 
 // listed returns a snapshot that is whole at this site. To a host, another

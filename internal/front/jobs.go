@@ -49,7 +49,7 @@ func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api
 	resp, datasets, host := &api.JobsResponse{}, 0, req.Among.Host
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		resp.Sites = f.Catalog.Mesh.Addresses(r)
-		for name := range f.Catalog.Snapshots.Datasets(r, catalog.DatasetName{Host: cmp.Or(req.After[0], host), Dataset: req.After[1]}) {
+		for name := range f.datasets(ctx, r, catalog.DatasetName{Host: cmp.Or(req.After[0], host), Dataset: req.After[1]}) {
 			if host != "" && name.Host != host {
 				break
 			}

@@ -50,10 +50,10 @@ func (f *front) findLatestOf(ctx context.Context, found *latest.Choice) (*api.La
 		found.StandsIn = func(id record.ID) bool { return f.Catalog.Snapshots.StandsIn(r, id) }
 		resp.Caveat, resp.Sites = f.caveat(r), f.Catalog.Mesh.Addresses(r)
 		resp.Stale = progress.Stage == rebuild.Replaying && (progress.RolledBack || progress.Records > 0)
-		searchLatest(found, f.Catalog, r)
+		f.searchLatest(ctx, found, r)
 		if found.Listed == nil && found.Pending == nil && req.Holding != "" && !req.SecondLook() {
 			req.Holding, resp.Astray = "", true
-			searchLatest(found, f.Catalog, r)
+			f.searchLatest(ctx, found, r)
 		}
 		resp.Rivals = found.Rivals()
 		addLives := func(e *catalog.Entry) {
@@ -84,8 +84,9 @@ func (f *front) findLatestOf(ctx context.Context, found *latest.Choice) (*api.La
 	})
 }
 
-func searchLatest(l *latest.Choice, c *catalog.Catalog, r kv.Reader) {
-	for name := range c.Snapshots.Datasets(r, catalog.DatasetName{Host: l.Among.Host}) {
+func (f *front) searchLatest(ctx context.Context, l *latest.Choice, r kv.Reader) {
+	c := f.Catalog
+	for name := range f.datasets(ctx, r, catalog.DatasetName{Host: l.Among.Host}) {
 		if l.Among.Host != "" && name.Host != l.Among.Host {
 			break
 		}

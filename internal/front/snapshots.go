@@ -55,7 +55,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
 		}
 		keeps := f.Catalog.Snapshots.Keeping(r, req.KeptBy)
-		for e := range f.Catalog.Snapshots.Visible(r, host, req.Dataset, req.After) {
+		for e := range f.visible(ctx, r, host, req.Dataset, req.After) {
 			if !mayKnow(ctx, e) || req.KeptBy != "" && !keeps(e.Snapshot.Host) {
 				continue // the cursor is the caller's to choose
 			}
@@ -79,7 +79,7 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 	req.Host = host
 	resp := &api.ResolveResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
-		chosen, err := f.byPrefix(r, req)
+		chosen, err := f.byPrefix(ctx, r, req)
 		if caveat := f.caveat(r).Rebuilding; caveat != "" && rpc.CodeOf(err) == rpc.NotFound {
 			return rpc.Errorf(rpc.NotFound, "%w; %s", err, caveat)
 		}
@@ -88,13 +88,13 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 	})
 }
 
-func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.Entry, err error) {
+func (f *front) byPrefix(ctx context.Context, r kv.Reader, req *api.ResolveRequest) (found catalog.Entry, err error) {
 	why, advice, matched := "does not list", "", false
 	for e := range f.Catalog.Snapshots.ByPrefix(r, req.Spec) {
 		switch s := e.Snapshot; {
 		case req.Spec == "":
 			return found, rpc.Errorf(rpc.Invalid, "name a snapshot by its ID, or as %q", api.Latest)
-		case req.Host != "" && s.Host != req.Host, req.Dataset != "" && s.Dataset != req.Dataset:
+		case !mayKnow(ctx, e), req.Host != "" && s.Host != req.Host, req.Dataset != "" && s.Dataset != req.Dataset:
 			continue
 		case matched: // The one that is meant may be in the trash, or on its way.
 			return found, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)

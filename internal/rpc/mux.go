@@ -49,7 +49,7 @@ type Mux struct {
 	mu        sync.RWMutex
 	routes    map[string]*route
 	guard     func(trust.Identity) error
-	screen    func(path string) error
+	screen    func(caller trust.Identity, path string) error
 	readiness func() bool
 	intercept Interceptor
 	observers []func(Outcome)
@@ -121,7 +121,7 @@ func (m *Mux) Guard(check func(trust.Identity) error) {
 
 // Screen sets a check that every call of a host or an operator must pass before its handler runs.
 // A request of the Door has the empty path.
-func (m *Mux) Screen(check func(path string) error) {
+func (m *Mux) Screen(check func(caller trust.Identity, path string) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.screen = check
@@ -180,7 +180,7 @@ func (m *Mux) screened(caller trust.Identity, path string) error {
 	if screen == nil || caller.Role == trust.Node {
 		return nil
 	}
-	return screen(path)
+	return screen(caller, path)
 }
 
 // Observe adds a function that is told of every call, and must not block.

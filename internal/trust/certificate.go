@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -16,9 +17,9 @@ import (
 // holds the identity:
 //
 //	O   certificateFormat
-//	OU  the role, or "root" or "site" for an authority
+//	OU  the role, after "scoped-" for an operator with a scope, or "root" or "site" for an authority
 //	CN  the name
-//	L   a token's scope
+//	L   the scope
 //	serialNumber  the key of the token that enrolled a host
 const (
 	certificateFormat = "meshvault 1"
@@ -85,7 +86,7 @@ func authorityTemplate(unit, name string, levelsBelow int) *x509.Certificate {
 
 func leafTemplate(id Identity) *x509.Certificate {
 	c := &x509.Certificate{
-		Subject:   subject(string(id.Role), id.Name),
+		Subject:   subject(id.unit(), id.Name),
 		NotBefore: id.Issued, NotAfter: id.Expires,
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
@@ -128,15 +129,15 @@ func verify(root *x509.Certificate, chain []*x509.Certificate) (Identity, error)
 		return Identity{}, ErrForeign
 	}
 	id := Identity{
-		Role: Role(unitOf(leaf)), Site: site, Name: leaf.Subject.CommonName,
+		Role: Role(strings.TrimPrefix(unitOf(leaf), scopedPrefix)), Site: site, Name: leaf.Subject.CommonName,
 		Key: fingerprint(leaf), Issuer: fingerprint(issuer), Token: Fingerprint(leaf.Subject.SerialNumber),
 		Issued: leaf.NotBefore, Expires: leaf.NotAfter,
 	}
 	if len(leaf.Subject.Locality) == 1 {
 		id.Scope = leaf.Subject.Locality[0]
 	}
-	if !id.Role.Valid() || (site == "" && id.Role != Admin) {
-		return Identity{}, fmt.Errorf("its certificate has the unknown role %q", id.Role)
+	if !id.Role.Valid() || id.unit() != unitOf(leaf) || (site == "" && id.Role != Admin) {
+		return Identity{}, fmt.Errorf("its certificate has the unknown role %q", unitOf(leaf))
 	}
 	if err := CheckName(id.Name); err != nil {
 		return Identity{}, err

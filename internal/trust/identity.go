@@ -59,7 +59,7 @@ type Identity struct {
 	Key Fingerprint
 	// Issuer names the key of the authority that signed the credential.
 	Issuer Fingerprint
-	// Scope is the pattern of host names that a Token may enrol.
+	// Scope has the patterns, separated by spaces, of the hosts that a Token may enrol, or that a Viewer or Restorer is confined to.
 	Scope string
 	// Token is the key of the token that enrolled a Host, if one did and the certificate says so.
 	Token Fingerprint `json:",omitempty"`
@@ -78,7 +78,7 @@ func (id Identity) At(site string) Identity {
 	return id
 }
 
-// MayReadFiles reports whether the holder may see the names and the content of every host's files.
+// MayReadFiles reports whether the holder may see the names and the content of the files of the hosts that it Sees.
 func (id Identity) MayReadFiles() bool { return id.Role == Admin || id.Role == Restorer }
 
 // Expired reports whether the credential has run out. A node's never does: the

@@ -3,8 +3,10 @@
 package buckets
 
 import (
+	"path/filepath"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
@@ -30,4 +32,19 @@ func TestLimitsAndRetirementsEndRestorePointsButNoObjects(t *testing.T) {
 		t.Error("the retired host's key still works")
 	}
 	newKey(t, site, "retired").at(t, site.Nodes[0]).has("repo", "base", []byte("base"))
+}
+
+func TestAScopeCoversBuckets(t *testing.T) {
+	t.Parallel()
+	site, desk := shared(t).Sites[0], filepath.Join(t.TempDir(), "desk")
+	own, other := newHost(), newHost()
+	for _, host := range []string{own, other} {
+		newKey(t, site, host).at(t, site.Nodes[0]).create("repo")
+	}
+	harness.Exits(t, 0, site, nil, "operator", "add", "desk", "--role", "viewer", "--hosts", own, "--out", desk)
+	if all := ask[[]api.Bucket](t, site, "bucket", "list", "--profile", desk); len(all) != 1 || all[0].Host != own {
+		t.Errorf("the buckets are %+v", all)
+	}
+	harness.Exits(t, 0, site, nil, "bucket", "points", "repo", "--host", own, "--profile", desk)
+	harness.Exits(t, 12, site, nil, "bucket", "points", "repo", "--host", other, "--profile", desk)
 }

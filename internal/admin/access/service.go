@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ const (
 	maxTokenLifetime    = 90 * 24 * time.Hour
 	maxOperatorLifetime = 3650 * 24 * time.Hour
 	maxScope            = 253
+	maxOperatorScope    = 4096
 	pageSize            = 2000
 	// clockTolerance is how far a node's clock may trail its caller's, whatever the lifetime.
 	clockTolerance = time.Minute
@@ -99,7 +101,15 @@ func checkIssue(caller trust.Identity, req *api.IssueRequest) error {
 			return rpc.Errorf(rpc.Invalid, "%.300q is not a pattern of host names, such as \"web-*\"", req.Scope)
 		}
 	} else if req.Scope != "" {
-		return rpc.Errorf(rpc.Invalid, "only a token has a scope")
+		if !req.Role.MayHaveScope() {
+			return rpc.Errorf(rpc.Invalid, "only a viewer, a restorer or a token has a scope")
+		}
+		if len(req.Scope) > maxOperatorScope {
+			return rpc.Errorf(rpc.Invalid, "a scope has at most %d bytes: use patterns", maxOperatorScope)
+		}
+		if err := api.CheckHostPatterns(strings.Split(req.Scope, " ")...); err != nil {
+			return rpc.Errorf(rpc.Invalid, "%w", err)
+		}
 	}
 	if req.Role != trust.Host && (req.Lifetime < time.Second || req.Lifetime > limit) {
 		return rpc.Errorf(rpc.Invalid, "this kind of credential can be valid for 1s to %dd", limit/(24*time.Hour))
@@ -135,7 +145,11 @@ func (s *Service) sign(ctx context.Context, action string, c api.Credential, pub
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	if _, err := record(c, audit.NewEvent(ctx, action, fmt.Sprintf("%s, until %s", describe(c), c.Expires.Format(time.RFC3339)))); err != nil {
+	detail := fmt.Sprintf("%s, until %s", describe(c), c.Expires.Format(time.RFC3339))
+	if c.Scope != "" {
+		detail += ", for the hosts " + c.Scope
+	}
+	if _, err := record(c, audit.NewEvent(ctx, action, detail)); err != nil {
 		return nil, err
 	}
 	resp := &api.IssueResponse{Chain: chain}

@@ -137,6 +137,8 @@ func (s *Service) Jobs(ctx context.Context, req *api.CentralJobsRequest) (*[]api
 	host, err := ownHost(ctx, req.Host)
 	if err != nil {
 		return nil, err
+	} else if caller := rpc.Caller(ctx); caller.Scoped() {
+		return s.jobsOf(s.hostsWith(func(name string) bool { return caller.Sees(name) && (host == "" || name == host) })), nil
 	} else if host == "" {
 		return new(s.current().All()), nil
 	}
@@ -145,6 +147,22 @@ func (s *Service) Jobs(ctx context.Context, req *api.CentralJobsRequest) (*[]api
 		all[i].Hosts = []string{host}
 	}
 	return &all, nil
+}
+
+// jobsOf returns the jobs of some hosts, as if they named no others.
+func (s *Service) jobsOf(hosts []string) *[]api.CentralJob {
+	book, all := s.current(), []api.CentralJob{}
+	for _, host := range hosts {
+		for _, job := range book.Of(host) {
+			i := slices.IndexFunc(all, func(other api.CentralJob) bool { return other.Name == job.Name })
+			if i < 0 {
+				job.Hosts = nil
+				i, all = len(all), append(all, job)
+			}
+			all[i].Hosts = append(all[i].Hosts, host)
+		}
+	}
+	return &all
 }
 
 // ownHost returns what a call asks about. A host may name only itself, and means itself if it names none.

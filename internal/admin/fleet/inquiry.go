@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -42,12 +43,15 @@ type inquiry struct {
 	Runs, Failed, Stored bool
 	// Since, unless zero, leaves out the runs that failed longer ago.
 	Since time.Duration
+
+	// asker is known only to the node that was asked, which sifts what the others say.
+	asker trust.Identity
 }
 
 func (q *inquiry) matcher() func(host string) bool {
 	patterns := jobs.Compile(q.Hosts...)
 	return func(host string) bool {
-		return host > q.After && (q.Last == "" || host <= q.Last) && patterns.Match(host)
+		return host > q.After && (q.Last == "" || host <= q.Last) && patterns.Match(host) && q.asker.Sees(host)
 	}
 }
 

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/admin/access"
-	"github.com/meshvault/meshvault/internal/admin/jobs"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/observe/failures"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/text"
@@ -32,7 +32,7 @@ func (s *Service) Runs(ctx context.Context, req *api.RunsRequest) (*api.RunsResp
 	asked, all := !req.Ask.IsZero(), req.Ask.IsZero() && !req.Running && !req.Failed
 	q := inquiry{
 		Hosts: []string{cmp.Or(pattern, "*")}, After: req.After, Ask: api.Ask{Key: req.Ask}, Since: req.Since,
-		Runs: all || asked || req.Running, Failed: all || req.Failed,
+		Runs: all || asked || req.Running, Failed: all || req.Failed, asker: rpc.Caller(ctx),
 	}
 	resp := new(api.RunsResponse)
 	var saved []api.Run
@@ -183,8 +183,8 @@ func (s *Service) Hosts(ctx context.Context, req *api.HostsRequest) (*api.HostsR
 	if err != nil {
 		return nil, err
 	}
-	q := inquiry{Hosts: []string{cmp.Or(pattern, "*")}, Stored: true}
-	heard, now, matches := s.askMesh(ctx, q), clock.Now().UTC(), jobs.Compile(q.Hosts...).Match
+	q := inquiry{Hosts: []string{cmp.Or(pattern, "*")}, Stored: true, asker: rpc.Caller(ctx)}
+	heard, now, matches := s.askMesh(ctx, q), clock.Now().UTC(), q.matcher()
 	hosts := map[string]api.Host{}
 	s.eachEnrolled(func(host string, active bool) {
 		if matches(host) {

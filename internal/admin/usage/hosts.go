@@ -67,7 +67,7 @@ func (s *Service) usage(ctx context.Context, req *api.UsageRequest) (*[]api.Host
 	}
 	var all []api.HostUsage
 	s.Group.Look(func(r kv.Reader) { all = s.Fleet.Measure(s.Catalog, r, clock.Now(), unsaved) })
-	all = slices.DeleteFunc(all, func(u api.HostUsage) bool { return !glob.Match(pattern, u.Host) })
+	all = slices.DeleteFunc(all, func(u api.HostUsage) bool { return !glob.Match(pattern, u.Host) || !rpc.Caller(ctx).Sees(u.Host) })
 	return &all, nil
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
-	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (
@@ -166,8 +165,7 @@ func (s *Service) share(ctx context.Context, req *api.ShareBucketRequest) (*rpc.
 
 // mayKnow reports whether the caller may learn of a host's buckets.
 func mayKnow(ctx context.Context, host string) bool {
-	caller := rpc.Caller(ctx)
-	return caller.Role != trust.Host || caller.Name == host
+	return rpc.Caller(ctx).Sees(host)
 }
 
 // forOperator rewords S3's refusal of a bucket's name.

@@ -209,7 +209,7 @@ func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.Buckets
 				resp.Next = resp.Buckets[n-1].Host
 				break
 			}
-			if b.Host > req.After {
+			if b.Host > req.After && rpc.Caller(ctx).Sees(b.Host) {
 				resp.Buckets = append(resp.Buckets, b)
 			}
 		}

@@ -171,7 +171,7 @@ func (e *Expiry) trash(ctx context.Context, req *api.SnapshotsRequest) (*api.Tra
 	resp := &api.TrashResponse{}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		for t := range e.config.Catalog.Trash.All(r, e.config.Trash, req.After) {
-			if req.Host != "" && req.Host != t.Snapshot.Host || req.Dataset != "" && req.Dataset != t.Snapshot.Dataset {
+			if req.Host != "" && req.Host != t.Snapshot.Host || req.Dataset != "" && req.Dataset != t.Snapshot.Dataset || !rpc.Caller(ctx).Sees(t.Snapshot.Host) {
 				continue
 			}
 			item := describe(t)

@@ -29,7 +29,7 @@ func (r *Replicator) hurry(ctx context.Context, req *api.HurryRequest) (*api.Hur
 	var found []catalog.Entry
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
 		for e := range r.Catalog.Snapshots.ByPrefix(state, req.Spec) {
-			if !e.Expired() {
+			if !e.Expired() && rpc.Caller(ctx).Sees(e.Snapshot.Host) {
 				found = append(found, e)
 				if len(found) > 1 {
 					return

@@ -44,7 +44,7 @@ func (c *console) find(ctx context.Context, v *visit) (p place, err error) {
 	if err != nil {
 		return p, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	if p.Snapshot, err = c.listed(id); err != nil {
+	if p.Snapshot, err = c.listed(v, id); err != nil {
 		return p, err
 	}
 	if err := c.Audit.RecordRead(rpc.WithPurpose(ctx, rpc.Purpose{Command: "console"}), id); err != nil {
@@ -55,8 +55,11 @@ func (c *console) find(ctx context.Context, v *visit) (p place, err error) {
 	return p, err
 }
 
-func (c *console) listed(id record.ID) (e catalog.Entry, err error) {
+func (c *console) listed(v *visit, id record.ID) (e catalog.Entry, err error) {
 	c.Group.Look(func(r kv.Reader) { e, _ = c.Catalog.Snapshots.Lookup(r, id) })
+	if !v.user.Sees(e.Snapshot.Host) {
+		e = catalog.Entry{}
+	}
 	if !e.Visible() {
 		return e, rpc.Errorf(rpc.NotFound, "site %s does not list snapshot %s", c.Catalog.Site, id.Short())
 	}
@@ -178,7 +181,7 @@ func (c *console) download(v *visit) error {
 		return err
 	}
 	defer release()
-	if _, err := c.listed(p.Snapshot.ID); err != nil {
+	if _, err := c.listed(v, p.Snapshot.ID); err != nil {
 		return err
 	}
 	if err := c.Audit.RecordDownload(ctx, &p.Snapshot, p.Path); err != nil {

@@ -93,6 +93,9 @@ func (c *console) dataset(v *visit) error {
 	if p.Host == "" || p.Dataset == "" || strings.ContainsRune(p.Host+p.Dataset, 0) {
 		return rpc.Errorf(rpc.Invalid, "name a host and a dataset")
 	}
+	if !v.user.Sees(p.Host) {
+		return rpc.Errorf(rpc.Denied, "%s is confined to the hosts %s", v.user, v.user.Scope)
+	}
 	p.Away = c.Report.Conditions(v.Context(), maxAge).Away
 	var lines lanes
 	known := 0

@@ -120,6 +120,9 @@ func Commands() []consensus.AnyCommand {
 
 // link issues a ticket for the caller.
 func (c *console) link(ctx context.Context, _ *rpc.Empty) (*api.ConsoleLinks, error) {
+	if rpc.Caller(ctx).Scoped() && c.Group.Format() < 6 { // Every node honours a session, and an older one would ignore its scope.
+		return nil, rpc.Errorf(rpc.Conflict, "an operator with a scope can use the console of site %s only once all its nodes are upgraded", c.Catalog.Site)
+	}
 	ticket, now := rand.Text(), clock.Now()
 	if _, err := issueCommand.Propose(ctx, c.Group, &issuing{digestOf(ticket), rpc.Caller(ctx), now}); err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (
@@ -34,6 +35,8 @@ type Conditions struct {
 	// Unsaved is what each host's unfinished and freed backups have added.
 	Unsaved map[string]usage.Unlisted
 	Buckets []api.Bucket
+	// Reader is whom the report is for. It has only the hosts that this one sees.
+	Reader trust.Identity
 }
 
 // judge judges the datasets of one state of the catalog.
@@ -72,6 +75,7 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 	}
 
 	usages, grown := f.fleet.Measure(cat, r, now, sites.Unsaved), map[string]func(dataset string) bool{}
+	usages = slices.DeleteFunc(usages, func(u api.HostUsage) bool { return !sites.Reader.Sees(u.Host) })
 	largest := []api.HostUsage{}
 	for i, u := range usages {
 		if u.Grown {
@@ -113,9 +117,13 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 	rows = append(rows, j.neverSeen(seen)...)
 	uncovered := central.uncovered(rows)
 	standing, _ := f.sortFailures()
-	hosts := summarize(f.excuseRetired(r, j.withFailures(rows, standing)), now)
+	rows = slices.DeleteFunc(j.withFailures(rows, standing), func(row api.DatasetReport) bool { return !sites.Reader.Sees(row.Host) })
+	hosts := summarize(f.excuseRetired(r, rows), now)
 	hosts.Absences = j.absences(hosts.Datasets)
 	hosts.Largest, hosts.Jobs, hosts.Uncovered = largest, central.book.Notices(central.hosts, now), uncovered
+	if sites.Reader.Scoped() { // A notice names a job's patterns, which may be other hosts.
+		hosts.Jobs, hosts.Uncovered = []api.JobNotice{}, slices.DeleteFunc(uncovered, func(host string) bool { return !sites.Reader.Sees(host) })
+	}
 	return hosts
 }
 

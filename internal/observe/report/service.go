@@ -144,6 +144,7 @@ func (s *Service) catchUp() {
 func (s *Service) judge(ctx context.Context, sites Conditions) (hosts *api.HostReport) {
 	ctx, cancel := context.WithTimeout(ctx, nextNodeAfter)
 	defer cancel()
+	sites.Reader = rpc.Caller(ctx)
 	sites.Unsaved, _ = s.Unsaved(ctx) // Without a leader no backup is running.
 	s.Group.Look(func(r kv.Reader) {
 		if s.Buckets != nil {
@@ -195,6 +196,7 @@ func (s *Service) reportAfter(ctx context.Context, await func()) *api.ReportResp
 		if site.State = stateOf(site.Status); site.State != api.SiteHealthy {
 			resp.TroubledSites++
 		}
+		site.Status = site.Status.For(rpc.Caller(ctx))
 	}
 	resp.HostReport = *s.judge(ctx, sites)
 	return resp

@@ -60,18 +60,17 @@ func (r *Reporter) answer(ctx context.Context, req *api.StatusRequest) (*api.Sit
 		defer cancel()
 		if s, err := api.Status.Call(ctx, r.Client, leader, &api.StatusRequest{Local: true}); err == nil {
 			if judged, err := r.vetAt(ctx, leader); judged {
-				return s, cmp.Or(err, r.mux.Vet(rpc.Caller(ctx)))
+				return s.For(rpc.Caller(ctx)), cmp.Or(err, r.mux.Vet(rpc.Caller(ctx)))
 			}
 		}
 	}
-	s := r.Report(ctx)
-	return s, r.vet(ctx, s)
+	return r.ForCaller(ctx)
 }
 
 // ForCaller is Report for the operator in ctx, whose credential it checks. It needs Serve.
 func (r *Reporter) ForCaller(ctx context.Context) (*api.SiteStatus, error) {
 	s := r.Report(ctx)
-	return s, r.vet(ctx, s)
+	return s.For(rpc.Caller(ctx)), r.vet(ctx, s)
 }
 
 // Report describes the site as this node sees it. Whatever it cannot find out
