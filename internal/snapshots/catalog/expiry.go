@@ -196,10 +196,14 @@ func (u *update) applyRevive(r *record.Record) {
 		if wasInTrash || !r.Body.Revive.Hold && r.Body.Lock == nil {
 			s.Undeleted = max(u.State.Elapsed, 1)
 		}
+		// A site that has freed the snapshot, or was rebuilt since, has forgotten who lists it. But of one that has only yet to
+		// arrive, this site has no claim to repeat or correct, and its word that it lacks it would read as a loss.
+		if known := s.counted != (Counts{}); !known || s.claim(u.Site).Site != "" || kv.Format(u.tx) < 6 {
+			u.restate = append(u.restate, s.id)
+		}
+		u.revived = append(u.revived, s.id)
 		u.save(s)
 		u.adopt(s)
-		// A site that has freed the snapshot, or was rebuilt since, has forgotten who lists it.
-		u.restate, u.revived = append(u.restate, s.id), append(u.revived, s.id)
 	}
 }
 

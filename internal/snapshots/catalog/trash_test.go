@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -344,5 +345,22 @@ func TestASiteThatIsTakenBackFreesItsTrashInTime(t *testing.T) {
 		}
 		s.release(s.c, time.Hour)
 		s.letGo(s.sites...)
+	}
+}
+
+// Status calls it a problem if a site has lost a snapshot in the trash.
+func TestASnapshotThatIsRevivedAndForgottenOnItsWayHasNotBeenLost(t *testing.T) {
+	s := newStory(0, manualHost)
+	id := s.backUp(s.a, manualHost)
+	s.apply(s.a, func(tx kv.Tx) {
+		if err := errors.Join(s.a.Lives.Hold(tx, id), s.a.Lives.Unhold(tx, id)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	s.talk(s.sites...)
+	s.forget(s.a, id)
+	s.talk(s.sites...)
+	if e, _ := s.b.Snapshots.Lookup(s.b.disk, id); e.State != catalog.StateAbsent {
+		t.Errorf("site b never had the snapshot, and gives it state %v", e.State)
 	}
 }
