@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -102,7 +103,7 @@ func (e *Expiry) step(ctx context.Context, now time.Duration) (idle time.Duratio
 		return 0, false, err
 	}
 	flows = c.Trash.FillsBatch(unstarted)
-	if found, err := e.releaseDue(ctx); found != noWork || flows || !tallied || err != nil {
+	if found, err := e.releaseDue(ctx, e.untidy); found != noWork || flows || !tallied || err != nil {
 		return 0, flows || found == wholeBatch, err
 	}
 	return min(nextTick-now, locksIdle), false, nil
@@ -134,15 +135,22 @@ const (
 	wholeBatch // a backlog of which a whole batch has been released
 )
 
-// releaseDue releases a batch of what is due, and tidies a little.
-func (e *Expiry) releaseDue(ctx context.Context) (workload, error) {
+// untidy reports whether the leader is to tidy. While the site replays a history, upkeep of the logs would take every other
+// turn of bulk work from that, and begin again at each checkpoint in it.
+func (e *Expiry) untidy(r kv.Reader) bool {
+	log := e.config.Catalog.Log
+	return log.Pressing(r) || log.Untidy(r) && !rebuild.LacksHistory(r)
+}
+
+// releaseDue releases a batch of what is due, and tidies a little if wanted says so.
+func (e *Expiry) releaseDue(ctx context.Context, wanted func(kv.Reader) bool) (workload, error) {
 	var due, floor []record.Dot
 	var successors []record.Expiry
 	var orphans []record.ID
 	var untidy bool
 	c := e.config.Catalog
 	e.config.Group.Look(func(r kv.Reader) {
-		due, untidy = c.Trash.Due(r, e.config.Trash), c.Log.Untidy(r)
+		due, untidy = c.Trash.Due(r, e.config.Trash), wanted(r)
 		if kv.Format(r) >= 5 {
 			floor = retention.FloorNeeds(c, r, due, e.config.Trash)
 		}
@@ -169,7 +177,7 @@ func (e *Expiry) releaseDue(ctx context.Context) (workload, error) {
 		_, err = e.commands.restate.Propose(ctx, e.config.Group, &successors)
 	}
 	if untidy && err == nil { // Steady expiry must not hold up a checkpoint, or the end of a rebuild.
-		err = e.tidy(ctx)
+		err = e.tidy(ctx, wanted)
 	}
 	switch {
 	case len(orphans)+len(floor) == 0 && c.Trash.FillsBatch(due):
@@ -185,13 +193,13 @@ func (e *Expiry) releaseDue(ctx context.Context) (workload, error) {
 // tidySteps is how many steps of tidying follow one look at the trash.
 const tidySteps = 10
 
-func (e *Expiry) tidy(ctx context.Context) (err error) {
+func (e *Expiry) tidy(ctx context.Context, wanted func(kv.Reader) bool) (err error) {
 	for i, untidy := 0, true; i < tidySteps && untidy && err == nil; i++ {
 		err = tidying.Step(ctx, e.config.Group, func(ctx context.Context, _ int) (int, error) {
 			_, err := e.commands.tidy.Propose(ctx, e.config.Group, &rpc.Empty{})
 			return 1, err
 		})
-		e.config.Group.Look(func(r kv.Reader) { untidy = e.config.Catalog.Log.Untidy(r) })
+		e.config.Group.Look(func(r kv.Reader) { untidy = wanted(r) })
 	}
 	return err
 }
@@ -199,7 +207,7 @@ func (e *Expiry) tidy(ctx context.Context) (err error) {
 // ReleaseNow fetches the latest from the sites that can be reached, releases
 // what this site can, and gives those sites a moment to do the same. It takes a
 // few seconds at most, besides the releasing itself, and works at any node.
-// Without withOthers it waits for no other site. It returns what is still held back, by site.
+// It leaves the upkeep of the logs to the leader. Without withOthers it waits for no other site. It returns what is still held back, by site.
 func (e *Expiry) ReleaseNow(ctx context.Context, withOthers bool) (_ []api.Holdback, err error) {
 	var reachable []string
 	if withOthers {
@@ -213,7 +221,7 @@ func (e *Expiry) ReleaseNow(ctx context.Context, withOthers bool) (_ []api.Holdb
 		changed := e.config.Group.Changed()
 		var found workload
 		err := e.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
-			found, err = e.releaseDue(ctx)
+			found, err = e.releaseDue(ctx, e.config.Catalog.Log.Pressing)
 			return err
 		})
 		if behind {

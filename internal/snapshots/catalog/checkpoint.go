@@ -20,6 +20,11 @@ func (lg *Log) Untidy(r kv.Reader) bool {
 		lg.owesAnswer(r, &s) || lg.wantsReview(r, &s) || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
 }
 
+// Pressing reports whether the next step of Tidy frees snapshots or records locks. Its other work is upkeep of the logs.
+func (lg *Log) Pressing(r kv.Reader) bool {
+	return table.LoadState(r).Reap != nil || lg.hasDueCovers(r)
+}
+
 // Tidy does one bounded step of the catalog's background work: sorting snapshots by new placement rules, freeing snapshots,
 // recording policies' locks, filling or finding holes in the logs, writing a checkpoint, or dropping the records that it replaces.
 func (lg *Log) Tidy(tx kv.Tx) {
