@@ -49,9 +49,8 @@ func Standing(r kv.Reader, c *catalog.Catalog, id bucket.ID, now time.Time) Figu
 // two sites may have found one clash with different seals of those, as before and after tree.Empty.
 func clashes(r kv.Reader, c *catalog.Catalog, id bucket.ID) int {
 	sides := map[string]bool{}
-	for _, point := range c.Buckets.ClashPoints(r, id.Owner, id.Name) {
-		e, _ := c.Snapshots.Lookup(r, point)
-		state, _ := tree.StateOf(&e.Snapshot) // Those that can't be read count as one side.
+	for point := range c.Buckets.ClashSnapshots(r, catalog.BucketName{Host: id.Owner, Bucket: id.Name}) {
+		state, _ := tree.StateOf(point) // Those that can't be read count as one side.
 		sides[fmt.Sprint(state.Writes.Heads)] = true
 	}
 	return (len(sides) + 1) / 2

@@ -47,7 +47,7 @@ func (c Census) shown(r kv.Reader, host string, now time.Time) iter.Seq[api.Buck
 }
 
 func (c Census) clashed(r kv.Reader, name catalog.BucketName) bool {
-	return len(c.Catalog.Buckets.ClashPoints(r, name.Host, name.Bucket)) > 0
+	return c.Catalog.Buckets.Clashed(r, name)
 }
 
 // All is for the report. It is shown with what this site lacks of each bucket, and then the buckets of which nothing has arrived yet.
@@ -129,7 +129,7 @@ func (c Census) deleted(r kv.Reader, host string, now time.Time) iter.Seq[api.Bu
 func (c Census) heads(r kv.Reader, host string) iter.Seq2[bucket.ID, journal.Head] {
 	order := func(a, b bucket.ID) int { return cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name)) }
 	var headless []bucket.ID
-	for name := range c.Catalog.Buckets.Clashes(r, catalog.BucketName{}) {
+	for _, name := range c.Catalog.Buckets.AllClashed(r) {
 		id := bucket.ID{Owner: name.Host, Name: name.Bucket}
 		if (host == "" || host == name.Host) && journal.Load(r, id).Revision == 0 {
 			headless = append(headless, id)

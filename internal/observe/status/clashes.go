@@ -17,7 +17,7 @@ func Clashes(group *consensus.Group, cat *catalog.Catalog) Section {
 	return func(_ context.Context, s *api.SiteStatus) error {
 		var names []string
 		group.Look(func(r kv.Reader) {
-			for name := range cat.Buckets.Clashes(r, catalog.BucketName{}) {
+			for _, name := range cat.Buckets.AllClashed(r) {
 				names = append(names, name.Bucket+" of "+name.Host)
 			}
 		})

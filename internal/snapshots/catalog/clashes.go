@@ -28,11 +28,16 @@ func (s *stored) clashHold(r kv.Reader) (record.Dot, bool) {
 	return record.Dot{}, false
 }
 
-// clashRows yields the rows of table.ClashIndex whose clashes have not been dismissed. The zero name matches all buckets.
-func clashRows(r kv.Reader, of BucketName) iter.Seq2[[]byte, []byte] {
-	return func(yield func(k, key []byte) bool) {
-		for k, key := range (selection{of.Host, record.PointsDataset(of.Bucket)}).prefix(table.ClashIndex).All(r) {
-			if _, stands := load(r, table.LastID(k)).clashHold(r); stands && !yield(k, key) {
+func clashesKey(of BucketName) table.Key {
+	return selection{of.Host, record.PointsDataset(of.Bucket)}.prefix(table.ClashIndex)
+}
+
+// clashesOf yields the restore points whose clashes have not been dismissed. The zero name matches all buckets.
+func clashesOf(r kv.Reader, of BucketName) iter.Seq[*stored] {
+	return func(yield func(*stored) bool) {
+		for k := range clashesKey(of).All(r) {
+			s := load(r, table.LastID(k))
+			if _, stands := s.clashHold(r); stands && !yield(s) {
 				return
 			}
 		}
@@ -41,18 +46,51 @@ func clashRows(r kv.Reader, of BucketName) iter.Seq2[[]byte, []byte] {
 
 // ClashPoints returns the restore points of a bucket's clashes that have not been dismissed.
 func (bk *Buckets) ClashPoints(r kv.Reader, host, bucket string) (ids []record.ID) {
-	for k := range clashRows(r, BucketName{host, bucket}) {
-		ids = append(ids, table.LastID(k))
+	for s := range clashesOf(r, BucketName{host, bucket}) {
+		ids = append(ids, s.id)
 	}
 	return ids
+}
+
+// ClashSnapshots yields the snapshots of ClashPoints.
+func (bk *Buckets) ClashSnapshots(r kv.Reader, of BucketName) iter.Seq[*record.Snapshot] {
+	return func(yield func(*record.Snapshot) bool) {
+		for s := range clashesOf(r, of) {
+			if !yield(&s.snapshot) {
+				return
+			}
+		}
+	}
+}
+
+// Clashed reports whether a bucket has a clash that has not been dismissed. It reads only the first.
+func (bk *Buckets) Clashed(r kv.Reader, name BucketName) bool {
+	for range clashesOf(r, name) {
+		return true
+	}
+	return false
+}
+
+// AllClashed returns the buckets that have Clashed.
+func (bk *Buckets) AllClashed(r kv.Reader) (names []BucketName) {
+	for from, end := []byte(table.ClashIndex.Key()), kv.PrefixEnd(table.ClashIndex.Key()); ; {
+		first := table.Take(r.Scan(from, end), 1)
+		if len(first) == 0 {
+			return names
+		}
+		name, _ := bucketOf(datasetOf(first[0].Key))
+		if from = kv.PrefixEnd(clashesKey(name)); bk.Clashed(r, name) {
+			names = append(names, name)
+		}
+	}
 }
 
 // Clashes counts the clashes that have not been dismissed, by bucket. The zero name matches all.
 func (bk *Buckets) Clashes(r kv.Reader, of BucketName) map[BucketName]int {
 	seen, sides := map[record.Key]bool{}, map[BucketName]int{}
-	for k, key := range clashRows(r, of) {
-		if name, _ := bucketOf(datasetOf(k)); !seen[record.Key(key)] {
-			seen[record.Key(key)] = true
+	for s := range bk.ClashSnapshots(r, of) {
+		if name, _ := bucketOf(DatasetName{s.Host, s.Dataset}); !seen[s.Key] {
+			seen[s.Key] = true
 			sides[name]++
 		}
 	}
