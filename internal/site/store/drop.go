@@ -137,7 +137,7 @@ func (rc *Reclaimer) inspect(ctx context.Context, frames frameSet) error {
 // ErrNeeded if a proof no longer holds. A pack on which another still depends stays.
 func (rc *Reclaimer) Drop(ctx context.Context, proofs []Emptied, condemned consensus.Position) (freed uint64, err error) {
 	defer rc.FreeDropped(ctx)
-	return rc.DropBy(ctx, proofs, condemned, func(ctx context.Context, req *packtable.Dropping) (*uint64, error) {
+	return rc.DropBy(ctx, proofs, condemned, 0, func(ctx context.Context, req *packtable.Dropping) (*uint64, error) {
 		return packtable.Drop.Propose(ctx, rc.group, req)
 	})
 }
@@ -146,15 +146,19 @@ func (rc *Reclaimer) Drop(ctx context.Context, proofs []Emptied, condemned conse
 type Dropper func(context.Context, *packtable.Dropping) (*uint64, error)
 
 // DropBy is Drop with the caller's own command. It does not wait for the nodes to free the space.
-func (rc *Reclaimer) DropBy(ctx context.Context, proofs []Emptied, condemned consensus.Position, propose Dropper) (freed uint64, err error) {
+// A command whose own conditions are costly asks for at least so many packs in each.
+func (rc *Reclaimer) DropBy(ctx context.Context, proofs []Emptied, condemned consensus.Position, least int, propose Dropper) (freed uint64, err error) {
 	proofs = slices.Clone(proofs)
 	// A pack must outlast the newer ones that depend on it.
 	slices.SortFunc(proofs, func(a, b Emptied) int { return cmp.Compare(b.Pack, a.Pack) })
-	err = consensus.InParts(ctx, rc.group, drops, proofs, func(ctx context.Context, part []Emptied) error {
-		bytes, err := rc.dropBatch(ctx, part, condemned, propose)
-		freed += bytes
-		return err
-	})
+	for len(proofs) > 0 && err == nil {
+		err = drops.Step(ctx, rc.group, func(ctx context.Context, most int) (int, error) {
+			count := min(max(most, least), drops.Most, len(proofs))
+			bytes, err := rc.dropBatch(ctx, proofs[:count], condemned, propose)
+			freed, proofs = freed+bytes, proofs[count:]
+			return count, err
+		})
+	}
 	return freed, err
 }
 

@@ -16,13 +16,13 @@ import (
 // Untidy reports whether Tidy has work to do.
 func (lg *Log) Untidy(r kv.Reader) bool {
 	s := table.LoadState(r)
-	return s.Reap != nil || s.Placement.Next != nil || s.History.Writing != nil || lg.hasDueCovers(r) ||
-		lg.owesAnswer(r, &s) || lg.wantsReview(r, &s) || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
+	return lg.Pressing(r) || s.History.Writing != nil || lg.owesAnswer(r, &s) || lg.wantsReview(r, &s) || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
 }
 
-// Pressing reports whether the next step of Tidy frees snapshots or records locks. Its other work is upkeep of the logs.
+// Pressing reports whether the next step of Tidy sorts or frees snapshots, or records locks. Its other work is upkeep of the logs.
 func (lg *Log) Pressing(r kv.Reader) bool {
-	return table.LoadState(r).Reap != nil || lg.hasDueCovers(r)
+	s := table.LoadState(r)
+	return s.Placement.Next != nil || s.Reap != nil || lg.hasDueCovers(r)
 }
 
 // Tidy does one bounded step of the catalog's background work: sorting snapshots by new placement rules, freeing snapshots,

@@ -87,7 +87,8 @@ func (c *rules) viewer(r kv.Reader) *viewer { return &viewer{rules: c, r: r} }
 
 func (v *viewer) readMembers() {
 	if v.retired == nil {
-		v.retired, v.members, v.unsynced = members.Retired(v.r), members.Unretired(members.Present(v.r)), members.UnsyncedAcks(v.r)
+		present := members.Present(v.r)
+		v.retired, v.members, v.unsynced = members.RetiredAmong(present), members.Unretired(present), members.UnsyncedAcks(v.r)
 	}
 }
 
@@ -221,11 +222,18 @@ func idInValue(_, v []byte) (record.ID, bool) { return record.ID(v), true }
 
 // Lookup returns a snapshot that this site has heard of and not yet freed.
 func (sn *Snapshots) Lookup(r kv.Reader, id record.ID) (Entry, bool) {
-	if s := load(r, id); s != nil {
-		return sn.viewer(r).entry(s), true
+	return sn.viewer(r).lookup(id)
+}
+
+func (v *viewer) lookup(id record.ID) (Entry, bool) {
+	if s := load(v.r, id); s != nil {
+		return v.entry(s), true
 	}
 	return Entry{}, false
 }
+
+// Lookups returns Lookup for many snapshots of one state. It reads what they share, such as the members, only once.
+func (sn *Snapshots) Lookups(r kv.Reader) func(record.ID) (Entry, bool) { return sn.viewer(r).lookup }
 
 // Tree returns the root of a snapshot and whether it is listed here, for less
 // than Lookup costs. The root is zero if the snapshot is not known.

@@ -1,13 +1,20 @@
 package collect
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -53,6 +60,68 @@ func TestAWalkWhoseMarksWereRefusedIsNotRemembered(t *testing.T) {
 			if _, err := send(t.Context(), k, k.Workers[0], doWalk, o); err != nil || calls(doMark.Path) == 0 {
 				t.Errorf("the next walk raised no mark: %v", err)
 			}
+		}
+	})
+}
+
+type countingSource struct {
+	chunk.Map
+	reads int
+}
+
+func (s *countingSource) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	s.reads++
+	return s.Map.Get(ctx, names)
+}
+
+// Each read that finds a node absent waits for a turn of the site's log, and a lost site leaves thousands of such trees.
+func TestTreesThatAreAbsentAreProvenSoManyAtATime(t *testing.T) {
+	const lost = 1000
+	base := meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("first")})
+	here, order := &countingSource{Map: base.Chunks}, walkOrder{}
+	for i, previous := 0, base.Root; i < lost; i++ {
+		order.Changes = append(order.Changes, change{Base: previous, Tree: chunk.Sum(fmt.Append(nil, i))})
+		previous = order.Changes[i].Tree
+	}
+	w := &treewalk.Walker{Source: here, Memo: treewalk.NewMemo(), Pass: 1}
+	w.Visit = func(context.Context, []manifest.Ref) (map[chunk.Name]bool, error) { return nil, nil }
+	broken, err := order.follow(t.Context(), w, nil)
+	if err != nil || len(broken) != lost || here.reads > lost/32 {
+		t.Errorf("%d reads found %d trees broken: %v", here.reads, len(broken), err)
+	}
+}
+
+func TestADropBesideManyLostSnapshotsTakesFewEntries(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const lost, packs = 200, 50
+		m, sites := start(t, options{sites: 2})
+		a, b := sites[0], sites[1]
+		a.Intercept(meshtest.Refuse(settlePath))
+		var last *snapshot
+		for i := range lost {
+			last = b.Save(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File(fmt.Sprint(i))}))
+		}
+		a.awaitPending(last)
+		m.Cut(a.Site.Site, b.Site.Site)
+		meshtest.Ask(a.Site, api.RetireSites, api.RetireRequest{Sites: []string{"b"}})
+		for range packs {
+			a.write(fresh(1))
+		}
+		left := map[int64]bool{}
+		watching, stop := context.WithCancel(t.Context())
+		var watcher sync.WaitGroup
+		watcher.Go(func() {
+			for n := a.leader(); watching.Err() == nil; {
+				changed := n.Group.Changed()
+				left[int64(n.Store.Table.Summary().Packs)] = true
+				wait.Nap(watching, time.Hour, changed)
+			}
+		})
+		got := a.gc()
+		stop()
+		watcher.Wait()
+		if len(left) != 2 || !left[0] {
+			t.Errorf("the site had these numbers of packs: %v; %+v", left, got)
 		}
 	})
 }

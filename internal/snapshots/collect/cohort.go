@@ -29,12 +29,12 @@ func (c *cohort) link(r kv.Reader, snapshots *catalog.Snapshots, roots []treewal
 	if c.previous = map[record.ID]record.ID{}; c.bases == nil {
 		c.bases = map[record.ID]chunk.Name{}
 	}
-	newest := map[record.Job]record.ID{}
+	newest, lookup := map[record.Job]record.ID{}, snapshots.Lookups(r)
 	for i, root := range slices.Backward(roots) {
 		if i+1 < len(roots) && !root.SharesDataset(roots[i+1]) {
 			clear(newest)
 		}
-		e, known := snapshots.Lookup(r, root.ID)
+		e, known := lookup(root.ID)
 		if !known {
 			continue
 		}

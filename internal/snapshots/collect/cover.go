@@ -152,8 +152,9 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry, deadline t
 		u.covered.walked = map[record.ID]bool{}
 	}
 	u.Group.Look(func(r kv.Reader) {
+		lookup := u.Catalog.Snapshots.Lookups(r)
 		for _, root := range c.roots {
-			e, known := u.Catalog.Snapshots.Lookup(r, root.ID)
+			e, known := lookup(root.ID)
 			shielded := e.Lost() && e.Seq <= u.marked // by the mark, if it had to be
 			if broken[root.Tree] && known && !e.Listed() && (needsManifest(r, e) && !shielded || u.awaitsRemains(e)) {
 				u.block(e)

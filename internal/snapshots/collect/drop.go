@@ -22,6 +22,8 @@ const (
 	dropEvery, mostEmptied = time.Minute, 1 << 12
 	// longestPause bounds how long the site takes no records from other sites, for the sake of one drop.
 	longestPause = 10 * time.Second
+	// Each entry of a drop looks at every lost snapshot. So it takes at least one pack for so many of those, which cost about the same.
+	lostPerPack = 4
 )
 
 // heard describes the pending snapshots that a drop has allowed for.
@@ -42,8 +44,9 @@ var errOvertaken = rpc.Errorf(rpc.Conflict, "the site has heard of a snapshot si
 
 func dropCommand(c *catalog.Catalog) consensus.Command[coveredDrop, uint64] {
 	return consensus.Command[coveredDrop, uint64]{Kind: "collect.drop", Irreversible: true, Apply: func(tx kv.Tx, at consensus.Position, req *coveredDrop) (*uint64, error) {
+		lookup := c.Snapshots.Lookups(tx)
 		returned := func(id record.ID) bool {
-			e, _ := c.Snapshots.Lookup(tx, id)
+			e, _ := lookup(id)
 			return e.Pending() && !e.Lost()
 		}
 		if overtaken := c.Snapshots.LastPending(tx) != req.Heard.Through || slices.ContainsFunc(req.Heard.Lost, returned); overtaken {
@@ -153,7 +156,7 @@ func (u *sweeper) tryDrop(ctx context.Context) (int, error) {
 		}
 	}
 	u.enter(ctx, stepDrop)
-	_, err = u.Store.DropBy(ctx, proofs, u.sentence, func(ctx context.Context, d *packtable.Dropping) (*uint64, error) {
+	_, err = u.Store.DropBy(ctx, proofs, u.sentence, len(claim.Lost)/lostPerPack, func(ctx context.Context, d *packtable.Dropping) (*uint64, error) {
 		return dropCommand(u.Catalog).Propose(ctx, u.Group, &coveredDrop{claim, *d})
 	})
 	if err == nil && len(proofs) > 0 {

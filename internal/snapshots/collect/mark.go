@@ -174,8 +174,9 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 	}
 	var arrived []treewalk.Root // since the walk passed them
 	m.Group.Look(func(r kv.Reader) {
+		lookup := m.Catalog.Snapshots.Lookups(r)
 		for _, root := range partial {
-			e, known := m.Catalog.Snapshots.Lookup(r, root.ID)
+			e, known := lookup(root.ID)
 			if e.Listed() {
 				root.Listed = true
 				arrived = append(arrived, root)
@@ -193,22 +194,25 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 // Neither asks for those of the trash. Both read what other sites have left of a snapshot that no site lists.
 func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.Root) ([]treewalk.Root, error) {
 	var sites, holders []string
-	var trash []treewalk.Root
+	var trash, offered []treewalk.Root
 	m.Group.View(func(r kv.Reader, _ consensus.Position) {
+		lookup := m.Catalog.Snapshots.Lookups(r)
 		partial = slices.DeleteFunc(partial, func(root treewalk.Root) bool {
-			e, known := m.Catalog.Snapshots.Lookup(r, root.ID)
+			e, known := lookup(root.ID)
 			if !known || e.Expired() || e.Elsewhere() {
 				trash = append(trash, root)
 				return true
 			}
-			sites, holders = union(sites, e.Damaged), union(holders, e.Holders)
+			if sites, holders = union(sites, e.Damaged), union(holders, e.Holders); len(e.Holders) > 0 {
+				offered = append(offered, root)
+			}
 			return false
 		})
 		c.link(r, m.Catalog.Snapshots, partial, func(base record.ID) bool { return m.Snapshots[base] })
 	})
 	if !m.needsRoom() {
 		deadline, marking := m.deadline(m.Store.Table.Summary().Bytes), m.turnTo(stepFetch)
-		m.awaitManifests(ctx, c, partial, deadline)
+		m.awaitManifests(ctx, c, offered, deadline)
 		m.turnTo(marking)
 	}
 	if m.needsRoom() { // The manifests may have taken the last of it.

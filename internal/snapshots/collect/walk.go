@@ -3,6 +3,8 @@ package collect
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -81,20 +83,59 @@ func (o walkOrder) follow(ctx context.Context, w *treewalk.Walker, layout treewa
 	} else if !whole {
 		o.Trees = append(o.Trees, o.Listed...)
 	}
-	for _, c := range o.Changes {
-		if err := visitChange(ctx, w, c); errors.Is(err, errAbsent) || errors.Is(err, manifest.ErrInvalid) {
-			o.Trees = append(o.Trees, c.Tree)
-		} else if err != nil {
+	for changes := range slices.Chunk(o.Changes, changesAtOnce) {
+		source, err := readTops(ctx, w.Source, changes)
+		if err != nil {
 			return nil, err
+		}
+		for _, c := range changes {
+			if err := visitChange(ctx, w, source, c); errors.Is(err, errAbsent) || errors.Is(err, manifest.ErrInvalid) {
+				o.Trees = append(o.Trees, c.Tree)
+			} else if err != nil {
+				return nil, err
+			}
 		}
 	}
 	return w.Broken(ctx, o.Trees)
 }
 
+// changesAtOnce is how many changes have their top nodes read together. A top node brings the others of its block,
+// which are most of a small change. And the proof that one is absent takes a turn of the site's log, for any number of them.
+const changesAtOnce = 64
+
+// tops is a source that has read the top nodes of some changes. Those that are absent are nil.
+type tops struct {
+	read chunk.Map
+	rest chunk.Source
+}
+
+func readTops(ctx context.Context, source chunk.Source, changes []change) (tops, error) {
+	t := tops{chunk.Map{}, source}
+	for _, c := range changes {
+		t.read[c.Base], t.read[c.Tree] = nil, nil
+	}
+	names := slices.SortedFunc(maps.Keys(t.read), chunk.Name.Compare)
+	nodes, err := source.Get(ctx, names)
+	for i, node := range nodes {
+		t.read[names[i]] = node
+	}
+	return t, err
+}
+
+// Get implements chunk.Source.
+func (t tops) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	for _, name := range names {
+		if _, read := t.read[name]; !read {
+			return t.rest.Get(ctx, names)
+		}
+	}
+	return t.read.Get(ctx, names)
+}
+
 var errAbsent = errors.New("a manifest node is absent")
 
 // visitChange visits what a tree adds to its base.
-func visitChange(ctx context.Context, w *treewalk.Walker, c change) error {
+func visitChange(ctx context.Context, w *treewalk.Walker, source chunk.Source, c change) error {
 	var refs []manifest.Ref
 	flush := func() error {
 		w.Pacer.Spend(ctx, len(refs), pace.PerName)
@@ -102,7 +143,7 @@ func visitChange(ctx context.Context, w *treewalk.Walker, c change) error {
 		refs = refs[:0]
 		return err
 	}
-	err := manifest.Diff(ctx, w.Source, c.Base, c.Tree, func(item manifest.Item) error {
+	err := manifest.Diff(ctx, source, c.Base, c.Tree, func(item manifest.Item) error {
 		if item.Absent {
 			return errAbsent
 		}

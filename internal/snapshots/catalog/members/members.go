@@ -79,9 +79,12 @@ func (mesh Mesh) MemberNames(r kv.Reader) (names []string) {
 }
 
 // Retired returns the set of retired sites, which may include this one.
-func Retired(r kv.Reader) map[string]bool {
+func Retired(r kv.Reader) map[string]bool { return RetiredAmong(Present(r)) }
+
+// RetiredAmong returns the set of those of the sites that are retired.
+func RetiredAmong(sites []Standing) map[string]bool {
 	retired := map[string]bool{}
-	for _, m := range Present(r) {
+	for _, m := range sites {
 		if m.Retired {
 			retired[m.Site.Name] = true
 		}
