@@ -125,3 +125,37 @@ func TestADropBesideManyLostSnapshotsTakesFewEntries(t *testing.T) {
 		}
 	})
 }
+
+type distantSource struct{ chunk.Map }
+
+func (s distantSource) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	time.Sleep(100 * time.Millisecond)
+	return s.Map.Get(ctx, names)
+}
+
+func TestChangesThatAreReadAtAnotherSiteShareTheirRoundTrips(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		there, order := distantSource{chunk.Map{}}, walkOrder{Sites: []string{"b"}}
+		var previous chunk.Name
+		for night := range 65 {
+			root := manifesttest.Tree{"/a/b/c/d/e/f/file": manifesttest.File(fmt.Sprint("night ", night))}.Build(there.Map)
+			if night > 0 {
+				order.Changes = append(order.Changes, change{Base: previous, Tree: root})
+			}
+			previous = root
+		}
+		visited := map[chunk.Name]bool{}
+		w := &treewalk.Walker{Source: there, Memo: treewalk.NewMemo(), Pass: 1}
+		w.Visit = func(_ context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
+			for _, ref := range refs {
+				visited[ref.Name] = true
+			}
+			return nil, nil
+		}
+		began := time.Now()
+		broken, err := order.follow(t.Context(), w, nil)
+		if took := time.Since(began); err != nil || len(broken) > 0 || len(visited) != len(there.Map)/65*64 || took > 10*time.Second {
+			t.Errorf("it visited %d of %d chunks in %v, and found %d trees broken: %v", len(visited), len(there.Map), took, len(broken), err)
+		}
+	})
+}

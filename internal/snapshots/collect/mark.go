@@ -195,6 +195,7 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.Root) ([]treewalk.Root, error) {
 	var sites, holders []string
 	var trash, offered []treewalk.Root
+	damaged := map[record.ID]bool{}
 	m.Group.View(func(r kv.Reader, _ consensus.Position) {
 		lookup := m.Catalog.Snapshots.Lookups(r)
 		partial = slices.DeleteFunc(partial, func(root treewalk.Root) bool {
@@ -203,6 +204,7 @@ func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.
 				trash = append(trash, root)
 				return true
 			}
+			damaged[root.ID] = len(e.Damaged) > 0
 			if sites, holders = union(sites, e.Damaged), union(holders, e.Holders); len(e.Holders) > 0 {
 				offered = append(offered, root)
 			}
@@ -215,11 +217,19 @@ func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.
 		m.awaitManifests(ctx, c, offered, deadline)
 		m.turnTo(marking)
 	}
+	var near, far []treewalk.Root
 	if m.needsRoom() { // The manifests may have taken the last of it.
-		sites = union(sites, holders)
+		sites, far = union(sites, holders), partial
+	} else {
+		near = slices.DeleteFunc(slices.Clone(partial), func(root treewalk.Root) bool { return damaged[root.ID] })
+		far = slices.DeleteFunc(partial, func(root treewalk.Root) bool { return !damaged[root.ID] })
 	}
-	partial, err := m.markRoots(ctx, c, partial, sites)
-	return append(partial, trash...), err
+	near, err := m.markRoots(ctx, c, near, nil)
+	if err != nil {
+		return nil, err
+	}
+	far, err = m.markRoots(ctx, c, far, sites)
+	return slices.Concat(near, far, trash), err
 }
 
 // markRoots marks some of a cohort's roots, and returns those that lack part of their manifest. None is listed.

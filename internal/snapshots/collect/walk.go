@@ -5,6 +5,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -84,19 +87,50 @@ func (o walkOrder) follow(ctx context.Context, w *treewalk.Walker, layout treewa
 		o.Trees = append(o.Trees, o.Listed...)
 	}
 	for changes := range slices.Chunk(o.Changes, changesAtOnce) {
-		source, err := readTops(ctx, w.Source, changes)
+		failed, err := o.visitChanges(ctx, w, changes)
 		if err != nil {
 			return nil, err
 		}
-		for _, c := range changes {
-			if err := visitChange(ctx, w, source, c); errors.Is(err, errAbsent) || errors.Is(err, manifest.ErrInvalid) {
-				o.Trees = append(o.Trees, c.Tree)
-			} else if err != nil {
-				return nil, err
-			}
-		}
+		o.Trees = append(o.Trees, failed...)
 	}
 	return w.Broken(ctx, o.Trees)
+}
+
+// distantLanes is how many changes an order follows side by side, if each level of a tree may cost a round trip to another site.
+const distantLanes = 8
+
+// visitChanges returns the trees that must be walked in full.
+func (o walkOrder) visitChanges(ctx context.Context, w *treewalk.Walker, changes []change) (failed []chunk.Name, _ error) {
+	source, err := readTops(ctx, w.Source, changes)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	visit := func(ctx context.Context, refs []manifest.Ref) error {
+		w.Pacer.Spend(ctx, len(refs), pace.PerName)
+		mu.Lock()
+		defer mu.Unlock()
+		_, err := w.Visit(ctx, refs)
+		return err
+	}
+	lanes, ctx := errgroup.WithContext(ctx)
+	if lanes.SetLimit(1); len(o.Sites) > 0 {
+		lanes.SetLimit(distantLanes)
+	}
+	for _, c := range changes {
+		lanes.Go(func() error {
+			err := visitChange(ctx, source, c, visit)
+			if !errors.Is(err, errAbsent) && !errors.Is(err, manifest.ErrInvalid) {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			failed = append(failed, c.Tree)
+			return nil
+		})
+	}
+	err = lanes.Wait()
+	return failed, err
 }
 
 // changesAtOnce is how many changes have their top nodes read together. A top node brings the others of its block,
@@ -135,11 +169,10 @@ func (t tops) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 var errAbsent = errors.New("a manifest node is absent")
 
 // visitChange visits what a tree adds to its base.
-func visitChange(ctx context.Context, w *treewalk.Walker, source chunk.Source, c change) error {
+func visitChange(ctx context.Context, source chunk.Source, c change, visit func(context.Context, []manifest.Ref) error) error {
 	var refs []manifest.Ref
 	flush := func() error {
-		w.Pacer.Spend(ctx, len(refs), pace.PerName)
-		_, err := w.Visit(ctx, refs)
+		err := visit(ctx, refs)
 		refs = refs[:0]
 		return err
 	}

@@ -113,13 +113,11 @@ func (m *Nodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	return nodes, nil
 }
 
-// Fetch returns those of the chunks, of any kind, that the other sites have.
+// Fetch returns those of the chunks, of any kind, that the other sites have. Several calls may run at once.
 func (m *Nodes) Fetch(ctx context.Context, names []chunk.Name) (chunk.Map, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	came := chunk.Map{}
 	for batch := range slices.Chunk(slices.Clone(names), NamesAtOnce) {
-		for _, site := range slices.Clone(m.sites) {
+		for _, site := range m.Answering() {
 			if err := m.ask(ctx, site, batch, came); err != nil {
 				return nil, err
 			}
@@ -153,14 +151,23 @@ func (m *Nodes) ask(ctx context.Context, site string, names []chunk.Name, came c
 				came[c.Name] = c.Data
 			}
 		}
-		if result.Unsure && !slices.Contains(m.unsure, site) {
-			m.unsure = append(m.unsure, site)
-		}
-		m.moved += uint64(len(result.Bytes()))
+		m.noteAnswer(site, result)
 		return nil
 	}
 	m.log.Info("can't read chunks at another site", "site", site, "error", why)
-	m.failed = append(m.failed, site)
-	m.sites = slices.DeleteFunc(m.sites, func(other string) bool { return other == site })
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if i := slices.Index(m.sites, site); i >= 0 {
+		m.sites, m.failed = slices.Delete(m.sites, i, i+1), append(m.failed, site)
+	}
 	return ctx.Err()
+}
+
+func (m *Nodes) noteAnswer(site string, result *ChunksResult) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if result.Unsure && !slices.Contains(m.unsure, site) {
+		m.unsure = append(m.unsure, site)
+	}
+	m.moved += uint64(len(result.Bytes()))
 }
