@@ -14,28 +14,34 @@ import (
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
+func commits(c *catalog.Catalog) consensus.Command[int, int] {
+	return consensus.Command[int, int]{Kind: "commits", Apply: func(tx kv.Tx, _ consensus.Position, count *int) (*int, error) {
+		for i := range *count {
+			if _, err := c.Listings.Commit(tx, record.Snapshot{Host: fmt.Sprint("host-", i), Dataset: "default"}); err != nil {
+				return nil, err
+			}
+		}
+		return count, nil
+	}}
+}
+
+// startSlow starts sites of one node, which takes that long for each record that it receives.
+func startSlow(t *testing.T, recordCost time.Duration, sites ...string) *gossiptest.Mesh {
+	return gossiptest.Start(t, gossiptest.Options{
+		Sites: sites, Nodes: 1,
+		Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return []consensus.AnyCommand{commits(c)} },
+		Configure: func(_ int, cfg *consensus.Config) {
+			for i, command := range cfg.Commands {
+				cfg.Commands[i] = gossip.SlowReceive(command, recordCost)
+			}
+		},
+	})
+}
+
 func TestCommitsPassABacklogOfRecords(t *testing.T) {
 	const missed, recordCost = 3000, 400 * time.Microsecond
-	commits := func(c *catalog.Catalog) consensus.Command[int, int] {
-		return consensus.Command[int, int]{Kind: "commits", Apply: func(tx kv.Tx, _ consensus.Position, count *int) (*int, error) {
-			for i := range *count {
-				if _, err := c.Listings.Commit(tx, record.Snapshot{Host: fmt.Sprint("host-", i), Dataset: "default"}); err != nil {
-					return nil, err
-				}
-			}
-			return count, nil
-		}}
-	}
 	virtual.Test(t, func(t *testing.T) {
-		m := gossiptest.Start(t, gossiptest.Options{
-			Sites: []string{"a", "b", "c", "late"}, Nodes: 1,
-			Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return []consensus.AnyCommand{commits(c)} },
-			Configure: func(_ int, cfg *consensus.Config) {
-				for i, command := range cfg.Commands {
-					cfg.Commands[i] = gossip.SlowReceive(command, recordCost)
-				}
-			},
-		})
+		m := startSlow(t, recordCost, "a", "b", "c", "late")
 		origin, late := m.Sites[0], m.Sites[3]
 		m.Cut(late, m.Sites[:3]...)
 		if _, err := commits(origin.Catalog).Propose(t.Context(), origin.Leader().Group, new(missed)); err != nil {
@@ -54,6 +60,28 @@ func TestCommitsPassABacklogOfRecords(t *testing.T) {
 		}
 		if took := time.Since(healed); longest > 25*time.Millisecond || took > time.Second+2*missed*recordCost {
 			t.Errorf("the records took %v, and a commit waited for %v", took, longest)
+		}
+	})
+}
+
+func TestASiteThatReplaysAHistoryTakesItInFewTurns(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const history = 5000
+		m := startSlow(t, 400*time.Microsecond, "a", "wiped")
+		origin, wiped := m.Sites[0], m.Sites[1]
+		m.Spread(wiped.Commit("first", time.Now()))
+		if _, err := commits(origin.Catalog).Propose(t.Context(), origin.Leader().Group, new(history)); err != nil {
+			t.Fatal(err)
+		}
+		last := origin.Commit("last", time.Now())
+		wiped.Wipe(0)
+		wiped.Restart(0)
+		wiped.Eventually("the last record has come", func() (known bool) {
+			_, known = wiped.Lookup(last)
+			return known
+		})
+		if entries := wiped.Leader().Group.Applied(); entries > history/150 {
+			t.Errorf("it took %d entries", entries)
 		}
 	})
 }

@@ -105,6 +105,8 @@ type Link struct {
 	relayAll bool
 	// redundant means that the peer gets the same backlog sooner from another site.
 	redundant bool
+	// replaying means that the peer's last reply said so, and that it has taken a batch since the last failure.
+	replaying bool
 	// attempt counts the times that expected was taken back. A refusal of an
 	// earlier attempt's request has been dealt with already.
 	attempt int
@@ -234,7 +236,7 @@ func (l *Link) unsent(r kv.Reader) []ledger.Step {
 	have := l.follow(r)
 	l.relayAll = l.relayAll && l.backlog || lead(have, l.expected) > farBehind
 	batch, expected := ledger.Missing(r, ledger.Peer{
-		Confirmed: l.confirmed, Expected: l.expected, Among: have, Upcoming: l.upcoming, ExtraBytes: l.widened / leastBatches,
+		Confirmed: l.confirmed, Expected: l.expected, Among: have, Upcoming: l.upcoming, ExtraBytes: l.extraBytes(),
 		Hears: func(site string) bool { return site != l.site && !l.relay[site] && !l.relayAll },
 	})
 	l.expected, l.backlog = expected, !expected.Covers(have)
@@ -244,6 +246,14 @@ func (l *Link) unsent(r kv.Reader) []ledger.Step {
 		return l.probe() // A long run was passed over. Ask before passing over more.
 	}
 	return batch.Steps
+}
+
+// extraBytes returns by how much the next batch is to be larger than usual. A peer that replays takes one in each turn, however slow.
+func (l *Link) extraBytes() int {
+	if l.replaying {
+		return (maxWidth - 1) * maxBytesInFlight / leastBatches
+	}
+	return l.widened / leastBatches
 }
 
 // lead returns how many records one vector has that another lacks.
@@ -311,6 +321,7 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 		l.takeBack()
 	}
 	l.redundant = reply.Redundant && l.relayAll && l.backlog
+	l.replaying = reply.Replaying && reply.Taken && !l.redundant && (l.replaying || x.size > 0)
 	switch {
 	case !l.backlog || l.redundant:
 		l.widened = 0
@@ -359,7 +370,7 @@ func (l *Link) end(x *Exchange) {
 }
 
 func (l *Link) takeBack() {
-	l.expected, l.examined, l.widened = maps.Clone(l.confirmed), 0, 0
+	l.expected, l.examined, l.widened, l.replaying = maps.Clone(l.confirmed), 0, 0, false
 	l.attempt++
 }
 

@@ -29,6 +29,10 @@ const freshBytes = 8 << 10
 
 var backlog = &consensus.Bulk{Least: freshBytes, Most: 128 << 10}
 
+// A site that has lost its history fetches nothing until it has read all of that again. So it takes each batch whole, although
+// its commits then wait for some tens of milliseconds. Where processors are short, a turn takes about as long for a small part.
+var replay = &consensus.Bulk{Least: 2 * backlog.Most, Most: 2 * backlog.Most}
+
 func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 	if err := g.mayAnswer(); err != nil {
 		return nil, err
@@ -135,8 +139,14 @@ func (g *Gossip) receiveBacklog(ctx context.Context, intake *Intake) (problem st
 		return "", err
 	}
 	defer g.backlogTurn.Release(1)
+	kind := backlog
+	g.config.Group.Look(func(r kv.Reader) {
+		if rebuild.LostHistory(r) {
+			kind = replay
+		}
+	})
 	for size := 1; size > 0 && problem == "" && err == nil; {
-		err = backlog.Step(ctx, g.config.Group, func(ctx context.Context, most int) (_ int, err error) {
+		err = kind.Step(ctx, g.config.Group, func(ctx context.Context, most int) (_ int, err error) {
 			intake.Most = most
 			size, problem, err = g.receivePart(ctx, intake)
 			return size, err

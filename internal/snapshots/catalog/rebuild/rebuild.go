@@ -73,6 +73,9 @@ func LacksHistory(r kv.Reader) bool {
 	})
 }
 
+// LostHistory is LacksHistory at a site that is known to have run before.
+func LostHistory(r kv.Reader) bool { return LacksHistory(r) && table.LoadRebuild(r).Returned }
+
 // LacksSettings reports whether the site is replaying, and has yet to get all of any site's summary.
 func LacksSettings(r kv.Reader) bool {
 	b := table.LoadRebuild(r)
