@@ -78,7 +78,7 @@ func faultNames(optIn bool) (names []string) {
 }
 
 func optIn() []string {
-	return slices.Concat(drill.OptInOperations(), []string{drill.Agents, drill.Archives, drill.Failures, drill.Images, drill.Locks, drill.Buckets}, faultNames(true))
+	return slices.Concat(drill.OptInOperations(), []string{drill.Agents, drill.Archives, drill.Failures, drill.Images, drill.Locks, drill.Placement, drill.Buckets}, faultNames(true))
 }
 
 func (d *drillOptions) validate() error {

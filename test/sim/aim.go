@@ -25,6 +25,9 @@ const (
 // activities are the packages whose loops and handlers set work going.
 var activities = []string{"front", "collect", "repair", "keeper", "verify", "index", "replicate", "gossip", "expiry", "retention", "membership", "pin"}
 
+// handingOver is one more, which only runs under placement rules.
+const handingOver = "surplus"
+
 // housekeeping is the activity of whatever serves none of those, such as Raft and the probes.
 const housekeeping = "consensus"
 
@@ -47,7 +50,7 @@ func activityOfCaller() string {
 	for frames, more := runtime.CallersFrames(pcs[:runtime.Callers(0, pcs)]), true; more; {
 		var frame runtime.Frame
 		frame, more = frames.Next()
-		if folder := path.Base(path.Dir(frame.File)); (slices.Contains(activities, folder) || slices.Contains(bucketActivities, folder)) && strings.Contains(frame.Function, "meshvault/internal/") {
+		if folder := path.Base(path.Dir(frame.File)); (slices.Contains(activities, folder) || slices.Contains(bucketActivities, folder) || folder == handingOver) && strings.Contains(frame.Function, "meshvault/internal/") {
 			activity = folder
 		}
 	}

@@ -38,7 +38,7 @@ func (o Options) Check() error {
 	if o.Profile != "" && !slices.Contains(Profiles(), o.Profile) {
 		return fmt.Errorf("there is no profile %q: choose from %s", o.Profile, strings.Join(Profiles(), ", "))
 	}
-	known := slices.Concat(Faults(), drill.Operations(), drill.OptInOperations(), []string{drill.Agents, drill.Archives, drill.Failures, drill.Images, drill.Locks, "none"})
+	known := slices.Concat(Faults(), drill.Operations(), drill.OptInOperations(), []string{drill.Agents, drill.Archives, drill.Failures, drill.Images, drill.Locks, drill.Placement, "none"})
 	for _, name := range slices.Concat(o.Only, o.Without) {
 		if !slices.Contains(known, name) {
 			return fmt.Errorf("there is no fault or operation %q: choose from %s", name, strings.Join(known, ", "))

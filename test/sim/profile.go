@@ -48,6 +48,8 @@ func profiles() []profile {
 		{"forks", 0, forks},
 		{"successors", 0, successors},
 		{"backlog", 0, backlog},
+		{"placement", 0, placement},
+		{"handovers", 0, handovers},
 	}
 }
 
@@ -203,6 +205,30 @@ func successors(d dice, p *Plan) {
 	p.Trash, p.KeepLast, p.Focus = []time.Duration{0}, 1, []string{"replicate"}
 	p.Operations, p.Moves = []string{"policy"}, []string{"status"}
 	p.Faults, p.Disturbances = []string{"roll-back"}, []string{"late-rebuild"}
+}
+
+// placement has rules change amid expiry, locks and collection, at sites that are apart, damaged, rolled back, rebuilt or retired.
+func placement(d dice, p *Plan) {
+	small(d, p, 3)
+	p.Hosts, p.Slowness, p.Trash, p.Focus = 1, 2, d.trash(), d.some(40, handingOver, handingOver, "expiry", "gossip", "replicate", "collect")
+	p.Operations = slices.Concat(
+		d.some(50, "policy", "restore", "undelete", "hold", "unhold", "move", "wait", "rotate", "reclaim"),
+		d.some(20, "regret", "revive", "seed", "quota", drill.Locks, "check"), []string{drill.Placement, "forget", "gc"})
+	if p.LoneCopies = d.IntN(2) == 0; !p.LoneCopies {
+		p.Faults = d.some(25, "rot-site", "bad-sectors-site")
+	}
+	p.Faults = append(p.Faults, d.some(25, "roll-back", "roll-back", "destroy-site", "kill-site", "retire", "cut", "cut")...)
+	p.Disturbances = d.some(40, "cut-site", "cut-site", "starve", "cut-node", "overtake", "lag", "pause-host", "late-messages")
+}
+
+// handovers has single copies move to and fro, while questions and drops are held up and sites lose what they have answered for.
+func handovers(d dice, p *Plan) {
+	small(d, p, pick(d, 2, 3, 3))
+	p.Hosts, p.Slowness, p.Disturbers, p.LoneCopies, p.Disks = 1, 1, 2, true, 2
+	p.Focus = pick(d, []string{handingOver}, []string{handingOver, "gossip"})
+	p.Operations, p.Moves = []string{drill.Placement, "move", "restore", "gc"}, []string{"restore"}
+	p.Faults = d.some(35, "roll-back", "destroy-site", "cut", "absent-disks", "lose-flash")
+	p.Disturbances = append(d.some(40, "cut-site", "starve", "late-messages", "pause-host"), "lag")
 }
 
 // storage has shards lost and nodes fail while repair is behind.

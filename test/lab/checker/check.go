@@ -69,6 +69,7 @@ func Judge(h History) Verdict {
 	j.checkIdentities()
 	j.checkContents()
 	j.checkListings()
+	j.checkLoneCopies()
 	j.checkAudits()
 	j.checkAncestry()
 	j.checkLatest()
@@ -80,6 +81,7 @@ func Judge(h History) Verdict {
 	for _, quiet := range j.byKind[Quiet] {
 		if quiet.End != Forever {
 			j.checkAgreement(quiet)
+			j.checkPlaced(quiet)
 			j.checkLastReports(quiet)
 			j.checkCollections(quiet)
 			j.checkPolicies(quiet)
@@ -102,6 +104,7 @@ func Agreed(h History, start time.Duration) bool {
 	j := newJudge(h)
 	quiet := &Event{Kind: Quiet, Start: start, End: Forever - 1}
 	j.checkAgreement(quiet)
+	j.checkPlaced(quiet)
 	j.checkLastReports(quiet)
 	return len(j.verdict.Violations) == 0
 }

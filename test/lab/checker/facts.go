@@ -27,6 +27,8 @@ type snapshot struct {
 	// stays holds, for each site, the times at which it must still have the
 	// snapshot unless that has expired. Both ends ascend.
 	stays map[string][]span
+	// shown holds the times from when some site showed it until that was wiped, if placement rules may have moved it since.
+	shown []span
 	asked map[Kind][]*Event // Requests that name it, with any outcome.
 }
 
@@ -108,7 +110,7 @@ func (f *facts) witness(e *Event) {
 	}
 	if e.Kind == List {
 		for _, id := range e.Listed {
-			f.seen(f.snapshots[id], e.Site, e)
+			f.shownAt(f.snapshots[id], e.Site, e)
 		}
 		return
 	}
@@ -121,7 +123,9 @@ func (f *facts) witness(e *Event) {
 		return
 	}
 	for _, site := range f.Sites {
-		if site == cmp.Or(e.Site, s.Origin) || e.WaitAll && e.Exit == 0 && len(f.faults(site, e, Retired)) == 0 {
+		if site == cmp.Or(e.Site, s.Origin) {
+			f.shownAt(s, site, e)
+		} else if e.WaitAll && e.Exit == 0 && len(f.faults(site, e, Retired)) == 0 {
 			f.seen(s, site, e)
 		}
 	}
@@ -143,11 +147,24 @@ func (f *facts) rebuilt(wipe *Event) {
 	}
 }
 
-func (f *facts) seen(s *snapshot, site string, e *Event) {
+// shownAt is seen for a site that has itself shown the snapshot.
+func (f *facts) shownAt(s *snapshot, site string, e *Event) {
 	if s == nil {
 		return
 	}
-	stay, stays := span{e.End, f.lasts(site, e)}, s.stays[site]
+	f.seen(s, site, e)
+	if f.keptUntil(site, s.Host) != Forever {
+		s.shown = append(s.shown, span{e.End, f.lasts(site, e)})
+	}
+}
+
+// seen notes that a site had a snapshot at the end of e, if it was sure to be a keeper then.
+func (f *facts) seen(s *snapshot, site string, e *Event) {
+	kept := f.keptUntil(site, s.Host)
+	if kept <= e.End {
+		return
+	}
+	stay, stays := span{e.End, min(kept, f.lasts(site, e))}, s.stays[site]
 	if len(stays) == 0 || stay.until > stays[len(stays)-1].until {
 		s.stays[site] = append(stays, stay)
 	}

@@ -135,8 +135,10 @@ type Event struct {
 	ID      string `json:"id,omitempty"`
 	// WaitAll marks a backup that waited for every site.
 	WaitAll bool `json:"wait_all,omitempty"`
-	// Keep is how many of the latest snapshots a policy keeps.
-	Keep int `json:"keep,omitempty"`
+	// Keep is how many of the latest snapshots a policy keeps, or a site that is not among the Keepers.
+	Keep    int      `json:"keep,omitempty"`
+	Keepers []string `json:"keepers,omitempty"`
+	Rules   []Rule   `json:"rules,omitempty"`
 	// For is the length of a lock on snapshots, or of a command's pause.
 	For time.Duration `json:"for,omitempty"`
 

@@ -39,7 +39,7 @@ func (j *judge) checkAudits() {
 }
 
 // checkAgreement demands that the sites' last listings in a quiet time are the
-// same, with every snapshot that must have survived and none that was forgotten.
+// same at all keepers, with every snapshot that must have survived and none that was forgotten.
 func (j *judge) checkAgreement(quiet *Event) {
 	var listings []*Event
 	var sets []map[string]bool
@@ -52,13 +52,14 @@ func (j *judge) checkAgreement(quiet *Event) {
 			start, end = min(start, e.Start), max(end, e.End)
 		}
 	}
+	rules := j.rulesIn(j.Sites[0], quiet)
 	for _, s := range j.byHost[""] {
 		var with, without []string
 		shownBy := quiet
 		for i, e := range listings {
 			if sets[i][s.ID] {
 				with = append(with, e.Site)
-			} else {
+			} else if keeps, _ := share(rules, e.Site, s.Host); keeps {
 				without = append(without, e.Site)
 				shownBy = e
 			}
@@ -67,6 +68,9 @@ func (j *judge) checkAgreement(quiet *Event) {
 		switch {
 		case fate == expired:
 			j.expect(Expires, len(with) == 0, shownBy, "%s was forgotten, but %v still list it", s.ID, with)
+		case fate != undecided && j.outlastsWipes(s, quiet):
+			j.expect(Enough, len(with) > 0, shownBy, "%s of %s/%s from %q has been dropped at every site", s.ID, s.Host, s.Dataset, s.Origin)
+			j.expect(Placed, len(with) == 0 || len(without) == 0, shownBy, "%s of %s is at %v, and not at its keepers %v", s.ID, s.Host, with, without)
 		case fate != undecided && j.survives(s, quiet):
 			j.expect(j.keptBy(s, fate), len(without) == 0, shownBy, "%s of %s/%s from %q is missing at %v", s.ID, s.Host, s.Dataset, s.Origin, without)
 		default:
@@ -83,7 +87,7 @@ func (f *facts) survives(s *snapshot, quiet *Event) bool {
 			return f.lasts(site, s.backup) <= quiet.End
 		})
 	}
-	return slices.ContainsFunc(f.Sites, func(site string) bool { return s.heldAt(site, quiet.Start, quiet.End) })
+	return f.outlastsWipes(s, quiet) || slices.ContainsFunc(f.Sites, func(site string) bool { return s.heldAt(site, quiet.Start, quiet.End) })
 }
 
 // keptBy returns the most specific promise under which a snapshot must reach every site.

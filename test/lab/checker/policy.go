@@ -37,7 +37,8 @@ func (j *judge) checkPolicies(quiet *Event) {
 			due = 1
 		}
 		for _, site := range j.Sites {
-			if e := j.last(List, site, quiet); e != nil {
+			keeps, _ := share(j.rulesIn(site, quiet), site, host)
+			if e := j.last(List, site, quiet); e != nil && keeps {
 				listed := set(e.Listed)
 				left := count(snapshots, func(s *snapshot) bool { return listed[s.ID] })
 				j.expect(Kept, left >= due, e, "a policy that keeps %d has left %d snapshots of %s at %s", policy.Keep, left, host, site)

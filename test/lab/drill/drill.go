@@ -68,6 +68,8 @@ type Mix struct {
 	AcceptLoss bool
 	// Roaming has every host's backup choose its own site.
 	Roaming bool
+	// LoneCopies lets a placement rule ask for a single copy. No fault may then damage a site's data beyond its parity.
+	LoneCopies bool
 }
 
 // trash is the trash period of a drill's own mesh: long enough to undelete in,
@@ -115,7 +117,7 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 		if err != nil {
 			return err
 		}
-		if err := w.run(ctx, slices.Concat(agents.actors(), s.lanes(), bucket.actors(), repositories.actors(), w.archivists(m.Kit))...); err != nil {
+		if err := w.run(ctx, slices.Concat(agents.actors(), s.lanes(), bucket.actors(), repositories.actors(), w.archivists(m.Kit), w.placers(m.Kit))...); err != nil {
 			return err
 		}
 		if err := s.finish(ctx); err != nil {
@@ -232,6 +234,7 @@ const (
 	objectStreams
 	diskStreams
 	agentStreams
+	placementStream
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

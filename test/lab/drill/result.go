@@ -73,8 +73,10 @@ func (r Result) String() string {
 	if r.Tested[checker.Served] > 0 {
 		fmt.Fprintf(&b, "%-10s tested %d times, after %d backups from bitmaps\n", checker.Served, r.Tested[checker.Served], r.FromBitmaps)
 	}
-	if r.Tested[checker.Due] > 0 {
-		fmt.Fprintf(&b, "%-10s tested %d times\n", checker.Due, r.Tested[checker.Due])
+	for _, p := range []checker.Promise{checker.Due, checker.Placed, checker.Enough} {
+		if r.Tested[p] > 0 {
+			fmt.Fprintf(&b, "%-10s tested %d times\n", p, r.Tested[p])
+		}
 	}
 	if r.Tested[checker.BucketSame] > 0 {
 		for _, p := range checker.BucketPromises() {

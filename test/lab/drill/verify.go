@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -47,6 +48,7 @@ func (w *workload) agree(ctx context.Context) bool {
 	return w.eventually(ctx, func() bool {
 		start := w.history.Now()
 		each(w.sites, func(site string) {
+			w.listRules(ctx, site)
 			w.list(ctx, site, "")
 			w.reportFailed(ctx, site)
 		})
@@ -116,9 +118,14 @@ func (s *saboteur) reclaim(ctx context.Context, buckets repositories) error {
 	for _, site := range s.mesh.Sites {
 		limits[site] = s.shardBytes(site) / 20
 	}
+	if largest := slices.Max(slices.Collect(maps.Values(limits))); s.does(Placement) { // A site may have dropped nearly all already.
+		for site := range limits {
+			limits[site] = largest
+		}
+	}
 	first := s.sites[0]
 	each(buckets, func(r *repository) { r.empty(ctx, first) })
-	listed, lost := s.list(ctx, first, ""), s.lost(ctx, first)
+	listed, lost := s.listAnywhere(ctx), s.lost(ctx, first)
 	inParallel(append(listed, lost...), func(snapshot checker.Snapshot) {
 		if held[snapshot.ID] {
 			s.mark(ctx, checker.Unhold, first, snapshot.ID)

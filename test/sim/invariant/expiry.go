@@ -192,7 +192,7 @@ func (w *Watcher) boundElsewhere(s *site, id record.ID) bool {
 	return s.forgotten[id] || len(w.changes[s.name()]) > 0
 }
 
-// judgeRelease demands that a site lets go of what a policy has expired only while it offers something later.
+// judgeRelease demands that a site lets go of what a policy has expired only while it offers something later, or is no keeper and the keepers do.
 // For a full site it is enough that another does, if it still has some other snapshot of the dataset.
 func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
 	if e != nil && e.Listed() && e.Snapshot.Kind == record.KindSeal {
@@ -209,7 +209,7 @@ func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
 		}
 		later := other.Snapshot.Compare(&e.Snapshot) > 0
 		elsewhere, hasOther = elsewhere || later && !other.Expired() && !other.Lost(), hasOther || other.ID != e.ID && other.Listed() && !other.Released
-		if later && other.Visible() || elsewhere && hasOther && slices.Contains(w.saidFull, s.name()) {
+		if later && (other.Visible() || w.placed(s, other)) || elsewhere && hasOther && slices.Contains(w.saidFull, s.name()) {
 			return
 		}
 	}
@@ -224,7 +224,7 @@ func (w *Watcher) judgeFloor(s *site, e *catalog.Entry) {
 	seen := map[record.ID]bool{}
 	for todo := e.Ancestry(); len(todo) > 0; todo = todo[1:] {
 		if a := s.snapshots[todo[0]]; a != nil && !seen[a.ID] {
-			if a.Visible() {
+			if a.Visible() || w.placed(s, a) {
 				return
 			}
 			seen[a.ID], todo = true, append(todo, a.Ancestry()...)

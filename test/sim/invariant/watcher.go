@@ -45,6 +45,7 @@ type Watcher struct {
 	Filled bool
 	// saidFull are the sites whose last word is that they have no room for copies.
 	saidFull []string
+	edits    []edit
 
 	machines Machines
 	began    time.Time
@@ -64,6 +65,10 @@ type site struct {
 	judged uint64
 	// released holds the snapshots that the site has let go of, and forgotten those from before a rollback.
 	released, forgotten map[record.ID]bool
+	// lostAt holds each snapshot that the site has ever listed, and when it last ceased to other than by a drop.
+	lostAt map[record.ID]time.Time
+	// ruledAt is when its placement last changed.
+	ruledAt time.Time
 	*era
 }
 
@@ -104,14 +109,16 @@ type listing struct {
 	// members holds the sites that are known, with false for the retired.
 	members map[string]bool
 	// synced means that every member has acknowledged the site's log.
-	synced bool
+	synced    bool
+	placement members.Placement
+	epoch     uint64
 }
 
 // New returns a watcher of the named sites.
 func New(names []string, machines Machines) *Watcher {
 	w := &Watcher{Contents: newContents(), Broken: func() {}, machines: machines, began: time.Now(), expiry: newExpiry()}
 	for index, name := range names {
-		w.sites = append(w.sites, &site{index: index, catalog: catalog.New(members.Mesh{Site: name}, nil, pin.Holds), entries: map[uint64]uint64{}, released: map[record.ID]bool{}, era: newEra()})
+		w.sites = append(w.sites, &site{index: index, catalog: catalog.New(members.Mesh{Site: name}, nil, pin.Holds), entries: map[uint64]uint64{}, released: map[record.ID]bool{}, lostAt: map[record.ID]time.Time{}, era: newEra()})
 	}
 	return w
 }
@@ -178,6 +185,7 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 	if after.listing != before.listing {
 		w.judgeListings(s, before)
 		w.judgeExpiry(s, before, written)
+		w.judgePlacement(s, before, written, kind)
 		s.notePending(position)
 	}
 	if before.buckets != nil && after.buckets != before.buckets {
@@ -200,6 +208,7 @@ func (w *Watcher) rollBack(s *site, position uint64) {
 func (s *site) readCatalog(r kv.Reader) *listing {
 	l := &listing{cursor: ledger.Now(r), counts: s.catalog.Snapshots.Counts(r), vector: ledger.Vector(r), snapshots: map[record.ID]*catalog.Entry{}, members: map[string]bool{}}
 	l.synced = len(s.catalog.Mesh.Unsynced(r)) == 0
+	l.placement, l.epoch = members.RecordedPlacement(r), catalog.PlacementEpoch(r)
 	for e := range s.catalog.Snapshots.Roots(r) {
 		l.snapshots[e.ID] = &e
 	}
@@ -273,7 +282,7 @@ func (w *Watcher) Lacking(a, b int) (id record.ID, lacks bool) {
 	for _, pair := range [][2]*site{{w.sites[a], w.sites[b]}, {w.sites[b], w.sites[a]}} {
 		for id, e := range pair[0].snapshots {
 			there, isSeal := pair[1].snapshots[id], e.Snapshot.Kind == record.KindSeal
-			if e.Visible() && (isSeal && !w.showsWritesOf(pair[1], e) || !isSeal && (there == nil || !there.Listed())) {
+			if e.Visible() && (there == nil || !there.Elsewhere()) && (isSeal && !w.showsWritesOf(pair[1], e) || !isSeal && (there == nil || !there.Listed())) {
 				return id, true
 			}
 		}
