@@ -1,0 +1,123 @@
+package surplus_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/expiry"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+const questionPath = "/v1/mesh/shown"
+
+func save(s *meshtest.Site, content string) *meshtest.Snapshot {
+	return s.Save(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File(content)}))
+}
+
+// stays fails the test unless the site still shows the snapshot after the leader has had many turns.
+func stays(t *testing.T, s *meshtest.Site, snap *meshtest.Snapshot, why string) {
+	t.Helper()
+	time.Sleep(12 * time.Second)
+	if e, _ := s.Lookup(snap.ID); !e.Visible() {
+		t.Fatalf("site %s has dropped a snapshot %s", s.Catalog.Site, why)
+	}
+}
+
+func TestABranchKeepsOnlyItsRecentSnapshotsOnceTheKeepersAnswer(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, sites := meshtest.Start(t, meshtest.Options{Sites: 3})
+		a, b, branch := sites[0], sites[1], sites[2]
+		m.KeepAt("a", "b")
+		b.Intercept(meshtest.Refuse(questionPath))
+		old, recent := save(branch, "old"), save(branch, "recent")
+		branch.AwaitListed(old, 3)
+		stays(t, branch, old, "for which one keeper has not answered")
+
+		b.Intercept(nil)
+		branch.AwaitState(old.ID, catalog.StateElsewhere)
+		stays(t, branch, recent, "that is its job's newest")
+		later := save(a, "later")
+		branch.AwaitState(recent.ID, catalog.StateElsewhere)
+		branch.AwaitState(later.ID, catalog.StateElsewhere)
+		for _, keeper := range sites[:2] {
+			keeper.AwaitListed(later, 2)
+			keeper.Restore(old, recent, later)
+		}
+
+		m.KeepAt("c")
+		a.AwaitState(old.ID, catalog.StateElsewhere)
+		b.AwaitState(later.ID, catalog.StateElsewhere)
+		branch.AwaitListed(recent, 1)
+		branch.Restore(old, recent, later)
+	})
+}
+
+func TestACopyInUseIsNotDropped(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Trash: 20 * time.Second})
+		a, b := sites[0], sites[1]
+		snap := save(a, "data")
+		b.AwaitListed(snap, 2)
+		restore := pin.Pin{Key: record.NewKey(), Snapshot: snap.ID}
+		_, err := pin.Renew.Propose(t.Context(), b.Leader().Group, &restore)
+		meshtest.Must(t, err)
+		m.KeepAt("a")
+		stays(t, b, snap, "that a restore has pinned")
+
+		_, err = expiry.NoteGuest(b.Catalog).Propose(t.Context(), b.Leader().Group, &snap.ID)
+		meshtest.Must(t, err)
+		_, err = pin.End.Propose(t.Context(), b.Leader().Group, &[]pin.Pin{restore})
+		meshtest.Must(t, err)
+		stays(t, b, snap, "whose disk was served within the trash period")
+		time.Sleep(time.Minute)
+		b.AwaitState(snap.ID, catalog.StateElsewhere)
+	})
+}
+
+func TestAKeeperThatMayHaveLostDataAnswersForNothing(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, sites := meshtest.Start(t, meshtest.Options{Sites: 2}) // No node audits damage.
+		a, b := sites[0], sites[1]
+		snap := save(a, "data")
+		b.AwaitListed(snap, 2)
+		meshtest.Must(t, a.Lead().Store.Table.ReportMiss(t.Context(), chunk.Name{}))
+		var asked atomic.Bool
+		a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+			asked.CompareAndSwap(false, call.Path == questionPath)
+			return handle()
+		})
+		m.KeepAt("a")
+		b.Eventually("the question", asked.Load)
+		stays(t, b, snap, "whose keeper has yet to audit a loss")
+		meshtest.Must(t, a.Lead().Store.Table.Audited(t.Context(), a.Lead().Group.Applied()))
+		b.AwaitState(snap.ID, catalog.StateElsewhere)
+	})
+}
+
+func TestABranchTellsOfALossAtTheKeeper(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, sites := meshtest.Start(t, meshtest.Options{Sites: 2})
+		a, branch := sites[0], sites[1]
+		m.KeepAt("a")
+		snap := save(a, "data")
+		branch.AwaitState(snap.ID, catalog.StateElsewhere)
+		a.Kill(0, 1, 2)
+		branch.Eventually("site a to be retired", func() bool {
+			_, err := api.RetireSites.Call(t.Context(), branch.Admin, branch.Leader().Addr, &api.RetireRequest{Sites: []string{"a"}, Force: true})
+			return err == nil
+		})
+		if lost := meshtest.Ask(branch, api.Lost, api.LostRequest{}); len(lost.Snapshots) != 1 || lost.Snapshots[0].ID != snap.ID {
+			t.Errorf("the branch finds %+v lost", lost)
+		}
+	})
+}

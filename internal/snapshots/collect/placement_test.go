@@ -1,0 +1,37 @@
+package collect
+
+import (
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+func TestASiteStoresOnlyItsShare(t *testing.T) { virtual.Test(t, testASiteStoresOnlyItsShare) }
+
+func testASiteStoresOnlyItsShare(t *testing.T) {
+	m, sites := start(t, options{sites: 2})
+	a, b := sites[0], sites[1]
+	shared := fresh(10)
+	dropped, trashed := everywhere(sites, a.backup(shared, fresh(10))), everywhere(sites, a.backup(fresh(10)))
+	m.KeepAt("a")
+	neverHad, recent := a.backup(fresh(10)), b.backup(shared, fresh(2))
+	for _, snap := range []*snapshot{dropped, trashed, neverHad} {
+		b.AwaitState(snap.ID, catalog.StateElsewhere)
+	}
+	a.AwaitListed(recent, 2)
+	m.Cut(a.Site.Site, b.Site.Site) // So the trash stays, and no manifest could be fetched.
+	b.forget(trashed)
+	b.awaitQuiet()
+	if got := b.gc(); len(got.Blocked) > 0 || got.Problem != "" {
+		t.Fatalf("site b waits for what it does not keep: %+v", got)
+	}
+	b.expectOnly(recent)
+
+	m.Heal()
+	m.KeepAt("a", "b")
+	everywhere(sites, dropped)
+	everywhere(sites, neverHad)
+	b.gcUntil("the trash is freed", waitsForNoOne)
+	b.expectOnly(dropped, neverHad, recent)
+}
