@@ -65,6 +65,7 @@ func newNight(o *options) *cobra.Command {
 	f.IntVar(&c.nodes, "nodes", 6, "nodes at each site")
 	f.IntVar(&n.Earlier, "earlier", 1, "nights that fill the store before any is measured")
 	f.IntVar(&n.Nights, "nights", 1, "successive nights to measure")
+	f.IntSliceVar(&n.SecondCopy, "second-copy", nil, "keep each site's hosts only there and at one other: its `numbers` in the sites' order, from 0")
 	f.IntVar(&n.KeepLast, "keep-last", 0, "after each night, collect and apply a policy that keeps this many `snapshots` of each host")
 	f.DurationVar(&n.Idle, "idle", 2*time.Second, "quiet time before a measured night")
 	f.DurationVar(&n.Timeout, "timeout", 10*time.Minute, "give up on a night, or on its restores, after this long")

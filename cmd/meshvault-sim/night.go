@@ -72,6 +72,7 @@ func nightCommand() *cobra.Command {
 	f.IntVar(&cfg.Nodes, "nodes", 6, "nodes at each site")
 	f.IntVar(&cfg.Nights, "nights", 1, "successive nights to measure")
 	f.IntVar(&cfg.Backlog, "backlog", 0, "cut the last site off for this many `nights`, and heal as the measured night starts")
+	f.IntSliceVar(&cfg.SecondCopy, "second-copy", nil, "keep each site's hosts only there and at one other: its `numbers` in the sites' order, from 0")
 	f.IntVar(&cfg.Racks, "racks", 0, "racks at each site")
 	f.IntVar(&cfg.Down, "down", 0, "kill this many `nodes` of the first site at the peak, rack by rack")
 	f.DurationVar(&cfg.KillAt, "down-at", 0, "kill them this long after the start instead")

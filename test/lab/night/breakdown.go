@@ -154,9 +154,10 @@ func siteTime(site int, whole, own float64, results []result, readings []reading
 func (res result) commit() time.Duration     { return res.listed[res.snapshot.Host.Site] }
 func (res result) everywhere() time.Duration { return slices.Max(res.listed) }
 
-// copies returns when each other site listed the snapshot.
+// copies returns when each other site that keeps the snapshot listed it.
 func (res result) copies() []time.Duration {
-	return slices.Delete(slices.Clone(res.listed), res.snapshot.Host.Site, res.snapshot.Host.Site+1)
+	others := slices.Delete(slices.Clone(res.listed), res.snapshot.Host.Site, res.snapshot.Host.Site+1)
+	return slices.DeleteFunc(others, func(at time.Duration) bool { return at == 0 })
 }
 
 func (r *run) breakDown(race *race, readings []reading) *Breakdown {

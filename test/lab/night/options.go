@@ -31,6 +31,8 @@ type Options struct {
 
 	// KeepLast, if not zero, sets a policy that keeps so many snapshots of each host. A Day then follows each night.
 	KeepLast int
+	// SecondCopy, unless it is empty, has for each site the only other one that keeps its hosts.
+	SecondCopy []int
 	// Backlog is how many nights the last site is cut off before each measured
 	// night. The cut lasts at least CutFor, and heals HealLead before that night starts.
 	Backlog          int
@@ -93,6 +95,7 @@ func (o Options) Check(shaped bool) error {
 	_, _, _, slowLink := o.slowLink(len(o.Links))
 	return errors.Join(
 		slowLink,
+		o.checkPlacement(),
 		o.Workload.Check(),
 		o.Conditions.check(shaped),
 		oneOf("spindles", o.Disks.Spindles, "", "shards", "all"),

@@ -113,7 +113,7 @@ func (r *Report) fillTimes(race *race) {
 		}
 		r.Hosts = append(r.Hosts, h)
 		commits, everywhere = append(commits, h.Commit), append(everywhere, h.last())
-		offsite = append(offsite, slices.Min(slices.Delete(slices.Clone(h.Listed), origin, origin+1)))
+		offsite = append(offsite, seconds(slices.Min(res.copies())))
 		cpu += res.snapshot.Usage.CPU
 		r.DiskWritten += res.snapshot.Usage.Written
 	}

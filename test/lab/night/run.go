@@ -60,7 +60,7 @@ func Run(ctx context.Context, o Options, cfg mesh.Config, report func(*Report) e
 	}
 
 	r.kept = make([][]expectation, len(r.hosts))
-	if err := cmp.Or(r.reshape(r.earlierLinks()), r.prepareReal(ctx), r.setPolicy(ctx)); err != nil {
+	if err := cmp.Or(r.reshape(r.earlierLinks()), r.prepareReal(ctx), r.setPolicy(ctx), r.setRules(ctx)); err != nil {
 		return err
 	}
 	for range o.Earlier {
@@ -147,7 +147,7 @@ func (r *run) unmeasured(ctx context.Context, cutOff int) error {
 	defer cancel()
 	r.say("backing up")
 	race := r.newRace()
-	if err := race.run(ctx, func(origin, site int) bool { return origin != cutOff && site != cutOff }); err != nil {
+	if err := race.run(ctx, func(origin, site int) bool { return origin != cutOff && site != cutOff && r.keeps(origin, site) }); err != nil {
 		return err
 	}
 	r.say("done in %.1f s", race.since().Seconds())
@@ -235,7 +235,7 @@ func (r *run) measure(ctx context.Context, report *Report, needed demand.Demand,
 	race.spread(r.Spread, r.Workload.Seed)
 	waitForStress := r.startStress(ctx, race, needed, missed, m, report)
 	stopSampling := r.sample(race, m)
-	err = race.run(ctx, func(_, _ int) bool { return true })
+	err = race.run(ctx, r.keeps)
 	samples := stopSampling()
 	m.readUsage(report)
 	if err != nil {
@@ -250,6 +250,7 @@ func (r *run) measure(ctx context.Context, report *Report, needed demand.Demand,
 	report.NewBytes, report.PatchBytes = needed.Plain, needed.OnWAN(len(r.Links))
 	report.Bound = round(needed.Bound(r.ownShare()))
 	m.readTraffic(report)
+	r.boundSecondCopies(report, needed)
 	report.Breakdown = r.breakDown(race, samples)
 	return race, nil
 }

@@ -46,10 +46,12 @@ func (r *run) verify(ctx context.Context, all []expectation) (restores int, err 
 	sites := len(r.Links)
 	for distance := range sites {
 		for i, e := range all {
-			if r.Verify != "all" && distance != 1+(i+r.number)%(sites-1) {
+			origin := e.snapshot.Host.Site
+			site := (origin + distance) % sites
+			chosen := distance == 1+(i+r.number)%(sites-1) || len(r.SecondCopy) > 0 && distance > 0
+			if r.Verify != "all" && !chosen || !r.keeps(origin, site) {
 				continue
 			}
-			site := (e.snapshot.Host.Site + distance) % sites
 			restores++
 			group.Go(func() error {
 				if err := r.restoreAndCompare(ctx, e, site); err != nil {
