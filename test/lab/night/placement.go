@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/test/lab/demand"
 	"github.com/meshvault/meshvault/test/lab/mesh"
@@ -44,8 +45,14 @@ func (r *run) setRules(ctx context.Context) error {
 		if !slices.Contains(args, "--host") {
 			continue
 		}
-		if err := r.product.Sites[origin].Ask(ctx, nil, args...); err != nil {
-			return err
+		for tries := 1; ; tries++ { // A new mesh takes a moment to agree on its format.
+			err := r.product.Sites[origin].Ask(ctx, nil, args...)
+			if err == nil {
+				break
+			}
+			if tries == 300 || sleep(ctx, time.Second) != nil {
+				return err
+			}
 		}
 	}
 	return nil
