@@ -125,7 +125,7 @@ func (r *Replicator) FetchManifest(ctx context.Context, id, previous record.ID) 
 	defer stop()
 	for asked := (chunk.Name{}); ; {
 		v := d.look(id, 0)
-		if len(v.holders) == 0 {
+		if len(v.holders) == 0 || v.Elsewhere() { // A rule may have come while the request waited.
 			return errNoHolder
 		}
 		if v.base = d.look(previous, 0).Entry; !slices.Contains(v.base.Holders, v.holders[0].site) {
