@@ -26,6 +26,8 @@ var Ping = rpc.Method[rpc.Empty, PingResponse]{Path: "/v1/ping", Allow: listers 
 
 // PingResponse says whether the node can serve.
 type PingResponse struct {
+	// Fences says that some placement rule has a fence, so that a host must AskFence before it names a file.
+	Fences bool `cbor:",omitzero"`
 	// Ready means that the node has caught up and its site has a leader.
 	Ready bool
 	// Problem says why it is not Ready.

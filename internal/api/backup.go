@@ -70,6 +70,8 @@ type BeginRequest struct {
 	Elapsed time.Duration
 	// Version is that of the host's program.
 	Version string `cbor:"Version?,omitzero"`
+	// FenceRules are as in a FenceRequest.
+	FenceRules record.Vector `cbor:"FenceRules?,omitzero"`
 }
 
 // BeginResponse tells a host what to build on and where to send.
@@ -99,6 +101,8 @@ type BeginResponse struct {
 	Repairing bool `cbor:",omitzero"`
 	// OtherJobs are the dataset's other recent jobs. The commit says which of them it has outlived.
 	OtherJobs []JobSources `cbor:",omitzero"`
+	// Fence is as in a FenceResponse.
+	Fence *Fence `cbor:",omitzero"`
 }
 
 // JobSources is a job with all of its sources, even if its records are too short for them.

@@ -37,6 +37,8 @@ type Bucket struct {
 	Changed time.Time `json:"changed,omitzero"`
 	// ReadOnly means that it is a restore point which was opened at this site.
 	ReadOnly bool `json:"read_only,omitempty"`
+	// KeptAt, if this site does not show the bucket, are the sites that serve it.
+	KeptAt []string `json:"kept_at,omitempty" cbor:"kept_at,omitzero"`
 	// Awaited has, for each of its newest seals whose writes the site lacks, the members that list it. Only the report uses it.
 	Awaited [][]string `json:"-" cbor:"-"`
 	// MissingAt is the site's own name if it has none of the objects, or lacks data of those that it shows. Only the report uses it.

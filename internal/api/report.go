@@ -65,6 +65,10 @@ const (
 	OneSite Finding = "one_site"
 	// MissingCopies means that a site lacks one, and is out of contact, full, or hours late with it.
 	MissingCopies Finding = "missing_copies"
+	// TooFewKeepers means that the placement rules leave the host fewer keepers than they ask for.
+	TooFewKeepers Finding = "too_few_keepers"
+	// Misplaced means that a site outside the host's fence lists one of the dataset's snapshots.
+	Misplaced Finding = "misplaced"
 	// Grown means that the host has added far more in the last night than it usually does, to this dataset or in an unfinished backup.
 	Grown Finding = "grown"
 	// Siblings means that the dataset has several heads.
@@ -78,7 +82,7 @@ func Findings() []Finding {
 	return []Finding{
 		Nowhere, OutOfReach, Unrestorable, Clash, Rewritten, Shrunken, Suspect, WrongBitmap, Failed, Late, JobRemoved, JobPaused,
 		TwoMachines, NeverSeen, NoJob, InTrash,
-		Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
+		Partial, Torn, Unjudged, OneSite, MissingCopies, TooFewKeepers, Misplaced, Grown, PilingUp, Siblings,
 	}
 }
 

@@ -49,6 +49,8 @@ type SeedKeyRequest struct {
 	Seed string
 	// For is the site that the disks are meant for. It must be a member.
 	For string
+	// MadeFor is the For of disks that are about to be imported.
+	MadeFor string `cbor:"MadeFor?,omitzero"`
 }
 
 // Purpose is what the key is derived with, from the mesh's secret. Archives rely on it for years.

@@ -32,6 +32,10 @@ type SnapshotInfo struct {
 	Cloned bool `cbor:",omitzero"`
 	// LockedUntil is the date of its lock, while that is in force at the site.
 	LockedUntil time.Time `cbor:",omitzero"`
+	// Only is its host's fence, if that has one with any site.
+	Only []string `cbor:",omitzero"`
+	// Elsewhere means that the site lacks it, and by the placement rules will not fetch it.
+	Elsewhere bool `cbor:",omitzero"`
 }
 
 // SnapshotsRequest asks for a page of the snapshots that the site can restore.
@@ -48,12 +52,27 @@ type SnapshotsRequest struct {
 	Paths []string `cbor:"Paths?,omitzero"`
 	// KeptBy, unless it is empty, leaves out the hosts that this site does not keep. A release that ignores it has no placement rules.
 	KeptBy string `cbor:"KeptBy?,omitzero"`
+	// Anywhere includes those that only other sites list, in a mesh that has had a placement rule.
+	Anywhere bool `cbor:"Anywhere?,omitzero"`
+	// OthersAmong, unless nil, asks for the Others of the datasets that it covers, on the first page.
+	OthersAmong *LatestRequest `cbor:"OthersAmong?,omitzero"`
+}
+
+// Others says what a site's list leaves out, in a mesh that has had a placement rule.
+type Others struct {
+	// Sites list snapshots that this one does not.
+	Sites []string
+	// Stay means that this site will not fetch all of those.
+	Stay bool
 }
 
 // SnapshotsResponse is one page. Next is empty on the last.
 type SnapshotsResponse struct {
 	Snapshots []SnapshotInfo
 	Next      []byte
+	Others    Others `cbor:",omitzero"`
+	// Sites are the members of the mesh, in one that has had a placement rule.
+	Sites []SiteNodes `cbor:",omitzero"`
 }
 
 // ResolveRequest finds a snapshot that the site lists by its ID.

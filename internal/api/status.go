@@ -63,6 +63,7 @@ type SiteStatus struct {
 	Collection *Collection  `json:"collection,omitempty"`
 	Buckets    BucketTotals `json:"buckets"`
 	Damage
+	PlacementStatus
 }
 
 // Problem notes something that makes the site unhealthy.
@@ -174,6 +175,8 @@ type SnapshotCounts struct {
 	Pending int64 `json:"pending"`
 	Lost    int64 `json:"lost"`
 	Trashed int64 `json:"trashed"`
+	// Elsewhere are kept only by other sites. They include the seals and restore points of buckets.
+	Elsewhere int64 `json:"elsewhere,omitempty" cbor:"elsewhere,omitzero"`
 	// TrashLost are those of Trashed that can be undeleted, but that no member has the whole of.
 	TrashLost int64 `json:"lost_in_trash,omitempty"`
 }

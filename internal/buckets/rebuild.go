@@ -17,10 +17,24 @@ import (
 // S3 can't call an answer incomplete, so a program would take those objects for missing. Even an upload depends on them, since
 // one may have turned on versioning or a retention.
 func (s *Store) mayAnswer(r kv.Reader, id bucket.ID, head *journal.Head) error {
+	if err := s.mustKeep(r, id.Owner); err != nil {
+		return err
+	}
 	if progress := rebuild.StatusOf(s.Catalog.Mesh, r); progress.Returned && progress.Stage != rebuild.Fetching {
 		return s3err.Rebuilding.Withf("%v", progress.Refusal())
 	}
+	if head.AwaitsOwnWrites(r) {
+		return s3err.Rebuilding
+	}
 	return s.checkRegained(r, id, head)
+}
+
+// mustKeep refuses at a site that the placement rules do not give an owner's buckets.
+func (s *Store) mustKeep(r kv.Reader, owner string) error {
+	if err := s.Catalog.Mesh.MustKeep(r, owner); err != nil {
+		return s3err.AccessDenied.Withf("%v", err)
+	}
+	return nil
 }
 
 // checkRegained refuses while the site knows that it lacks writes to a bucket that it has confirmed.

@@ -71,6 +71,9 @@ func (s *Store) toRescue(r kv.Reader) map[bucket.ID]lostWrites {
 		if e.Snapshot.Kind != record.KindSeal || !e.Lost() && !e.LostInTrash() || len(e.Damaged) > 0 || s.Catalog.Snapshots.KeepsRemains(r, e.ID) {
 			return
 		}
+		if s.Catalog.Mesh.MustKeep(r, e.Snapshot.Host) != nil {
+			return
+		}
 		name, _ := record.BucketOf(e.Snapshot.Dataset)
 		id := bucket.ID{Owner: e.Snapshot.Host, Name: name}
 		lost := lostWrites{writesOf(e), all[id].offered || s.Replicator.HandsOver(e.Holders)}

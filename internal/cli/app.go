@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -48,6 +49,9 @@ type app struct {
 	opened  []*client.Site
 	// shared, if set, serves each use of the sites, which otherwise gets connections of its own.
 	shared []*client.Site
+	// learnt are the sites beyond the profile's that listersFirst has needed.
+	learnt   []*client.Site
+	learning sync.Mutex
 	// offline stands in for every site, if --from was given.
 	offline *offline.Site
 }
@@ -180,13 +184,29 @@ func (a *app) atSite(do func(*client.Site) error) error {
 	return a.failover("").Run(context.Background(), func(sites []*client.Site) error { return do(sites[0]) })
 }
 
+// sitesFor returns the sites to ask for the latest snapshot. A request with a path does not go outside a fence that this machine remembers.
+func (a *app) sitesFor(req *api.LatestRequest) ([]*client.Site, latest.Others, error) {
+	sites, err := a.sites()
+	if err != nil || a.offline != nil || req.Host == "" || req.Holding == "" && len(req.Paths) == 0 {
+		return sites, a.otherSites, err
+	}
+	fence := failover.RecallFence(a.loaded, req.Host)
+	inside := func(sites []*client.Site) []*client.Site {
+		return slices.DeleteFunc(slices.Clone(sites), func(site *client.Site) bool { return fence.Check(site.Name) != nil })
+	}
+	if len(inside(sites)) == 0 { // The user has chosen the site.
+		return sites, a.otherSites, nil
+	}
+	return inside(sites), func(asked []*client.Site) []*client.Site { return inside(a.otherSites(asked)) }, nil
+}
+
 // findLatest returns the newest snapshot at any site, and the sites with one that has it first.
 func (a *app) findLatest(ctx context.Context, req api.LatestRequest, notify func(string, ...any)) (*api.SnapshotInfo, []*client.Site, error) {
-	sites, err := a.sites()
+	sites, others, err := a.sitesFor(&req)
 	if err != nil {
 		return nil, nil, err
 	}
-	return latest.Find(ctx, sites, a.otherSites, req, a.siteName != "", notify)
+	return latest.Find(ctx, sites, others, req, a.siteName != "", notify)
 }
 
 // call makes one call at the first site that answers.

@@ -74,6 +74,7 @@ func (a *app) backup(ctx context.Context, job *backupJob, args []string) (*saved
 	if err != nil {
 		return nil, jobs.WithCause(api.CauseConfig, err)
 	}
+	options.Fence = failover.RecallFence(a.loaded, options.Host)
 	options.Recipe, options.Config, options.Patterns = job.recipeOfSuccess(), job.configNote(), job.patternsNote()
 	var firstOmitted atomic.Pointer[backup.Event]
 	options.Notify = func(e backup.Event) {
@@ -113,10 +114,11 @@ func (a *app) runBackup(ctx context.Context, flags *backupFlags, options backup.
 	var result *backup.Result
 	var tried []*client.Site
 	runner := a.failover(rpc.Full)
-	if job.Streams() {
-		runner.Sites = func() ([]*client.Site, error) {
-			return a.sitesBut(func(site config.Site) bool { return failover.HadNoRoom(profile, site.Name) })
-		}
+	runner.Sites = func() ([]*client.Site, error) {
+		sites, err := a.sitesBut(func(site config.Site) bool {
+			return job.Fence.Check(site.Name) != nil || job.Streams() && failover.HadNoRoom(profile, site.Name)
+		})
+		return awaitInside(sites, job.Fence), err
 	}
 	runner.RetryFor = time.Duration(flags.retryFor)
 	err = runner.Run(ctx, func(sites []*client.Site) (err error) {
@@ -135,10 +137,27 @@ func (a *app) runBackup(ctx context.Context, flags *backupFlags, options backup.
 		return err
 	})
 	stop()
-	if err != nil {
+	if failover.IsOutside(err) && a.siteName != "" {
+		return nil, exit.With(exit.Denied, err)
+	} else if failover.IsOutside(err) {
+		return nil, fmt.Errorf("no site inside the fence answers, and %w", err)
+	} else if err != nil {
 		return nil, err
 	}
 	return &savedBackup{result, tried, time.Since(started)}, nil
+}
+
+// awaitInside keeps a backup from giving up early on a site inside the fence because one outside it answers.
+func awaitInside(sites []*client.Site, fence *failover.Fence) []*client.Site {
+	outside := func(site *client.Site) bool { return fence.Check(site.Name) != nil }
+	for _, site := range sites {
+		if slices.ContainsFunc(site.Fallbacks, outside) && !outside(site) {
+			if site.Fallbacks = slices.DeleteFunc(slices.Clone(site.Fallbacks), outside); len(site.Fallbacks) == 0 {
+				site.Timing = site.Timing.LastResort()
+			}
+		}
+	}
+	return sites
 }
 
 // concludeBackup waits for other sites if it is asked to, and tells the outcome.
@@ -185,6 +204,9 @@ func (a *app) awaitSites(ctx context.Context, sites []*client.Site, info *api.Sn
 	}
 	if len(listed) > 0 {
 		info.Sites = listed
+	}
+	if rpc.CodeOf(err) == rpc.Elsewhere {
+		return exit.With(exit.Failed, fmt.Errorf("snapshot %s is saved, but %w", info.ID.Short(), err))
 	}
 	if err != nil {
 		return exit.With(exit.WaitRanOut, fmt.Errorf("snapshot %s is saved, but is known to be only at %s: %w", info.ID.Short(), strings.Join(info.Sites, ", "), err))

@@ -15,9 +15,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/jobs"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/host/image"
 	"github.com/meshvault/meshvault/internal/host/localpath"
 	"github.com/meshvault/meshvault/internal/host/qemu"
@@ -116,11 +118,11 @@ func (f *diskFlags) openDisks(ctx context.Context, job qemu.Job) (*image.View, e
 }
 
 // lastSavedWithout is for a qemu.Job. Once a call has failed it says no, and the next backup asks again.
-func (a *app) lastSavedWithout(ctx context.Context, host, dataset string) func(stored, other string) bool {
+func (a *app) lastSavedWithout(ctx context.Context, host, dataset string, fence *failover.Fence) func(stored, other string) bool {
 	failed := false
 	return func(stored, other string) bool {
-		if failed {
-			return false
+		if failed = failed || a.atSite(func(site *client.Site) error { return fence.Ask(ctx, site) }) != nil; failed || fence.Known().Fenced {
+			return false // A fenced host's records list no disks.
 		}
 		last, err := call(ctx, a, api.FindLatest, &api.LatestRequest{Host: host, Dataset: dataset, Paths: []string{stored}})
 		failed = err != nil
@@ -132,7 +134,7 @@ func (a *app) lastSavedWithout(ctx context.Context, host, dataset string) func(s
 func (a *app) backupDisks(ctx context.Context, flags *backupFlags, options backup.Options, started time.Time) (*savedBackup, error) {
 	view, err := flags.openDisks(ctx, qemu.Job{
 		Host: options.Host, Dataset: options.Dataset, DryRun: options.DryRun,
-		LastSavedWithout: a.lastSavedWithout(ctx, options.Host, options.Dataset), Notify: a.messages.Printf,
+		LastSavedWithout: a.lastSavedWithout(ctx, options.Host, options.Dataset, options.Fence), Notify: a.messages.Printf,
 	})
 	if err != nil {
 		return nil, jobs.WithCause(api.CauseImage, fmt.Errorf("nothing was saved: %w", err))

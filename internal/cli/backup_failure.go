@@ -34,6 +34,8 @@ func causeOf(ctx context.Context, flags *backupFlags, err error) api.Cause {
 		return api.CauseInterrupted
 	case isCaused:
 		return cause
+	case failover.IsOutside(err):
+		return api.CauseRefused
 	case errors.Is(err, client.ErrUnreachable):
 		return api.CauseOther
 	case errors.As(err, new(*rpc.Error)):
@@ -150,7 +152,7 @@ func (j *backupJob) promptIdentity() (job record.Job) {
 func (a *app) reportFailure(ctx context.Context, job *backupJob, failure error) {
 	flags := &job.backupFlags
 	_, gaveUpEarly := errors.AsType[failover.FinalError](failure)
-	if flags.dryRun || !flags.date.time.IsZero() || errors.Is(failure, client.ErrUnreachable) && !gaveUpEarly {
+	if flags.dryRun || !flags.date.time.IsZero() || errors.Is(failure, client.ErrUnreachable) && !gaveUpEarly && !failover.IsOutside(failure) {
 		return
 	}
 	host, err := a.backupHost(flags)
@@ -172,5 +174,5 @@ func (a *app) reportFailure(ctx context.Context, job *backupJob, failure error) 
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportPatience)
 	defer cancel()
-	_, _ = failover.CallOnce(ctx, a.loaded, sites, api.BackupFailed, req) // Otherwise the dataset shows as late.
+	_ = failover.ReportFailure(ctx, a.loaded, sites, req) // Otherwise the dataset shows as late.
 }

@@ -32,8 +32,9 @@ func bucketKeyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "key --host NAME",
 		Short: "Make an S3 key for a host's buckets",
-		Long: `Make a new S3 key, which can create and use that host's buckets at every site, and
-print it with the endpoints and the certificate authority. It is shown only once.
+		Long: `Make a new S3 key, which can create and use that host's buckets at every site that
+keeps them, and print it with the endpoints and the certificate authority.
+It is shown only once.
 
 "credential list bucket-key" lists the keys, and "credential revoke --key KEY" ends
 one. Revoking a host ends all of its keys.`,

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,8 @@ func bucketListCommand(a *app) *cobra.Command {
 		Use:   "list",
 		Short: "List buckets, their clashes, and how far other sites are behind",
 		Long: `List the buckets that the site shows. BEHIND gives, for each other site, the age of the
-oldest write that this site shows and that one does not.`,
+oldest write that this site shows and that one does not. A bucket that placement rules give
+to other sites is listed with their names.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if req.Host, err = a.host(req.Host); err != nil {
@@ -48,6 +50,9 @@ func printBuckets(a *app, all []api.Bucket) error {
 	for _, b := range all {
 		if b.ReadOnly {
 			b.Name += " (read-only)"
+		}
+		if len(b.KeptAt) > 0 {
+			b.Name += " (at " + strings.Join(b.KeptAt, ", ") + ")"
 		}
 		table.Row(b.Host, b.Name, b.Objects, text.Bytes(b.Bytes), text.Time(b.Changed), b.Clashes, cmp.Or(b.Behind.String(), "-"))
 	}

@@ -39,11 +39,11 @@ func newChooser(a *app, cmd *cobra.Command) *chooser {
 
 // findEachLatest returns the newest snapshot, or the last good one, of every job that matches.
 func (a *app) findEachLatest(ctx context.Context, req api.LatestRequest, lastGood bool) ([]latest.Found, error) {
-	sites, err := a.sites()
+	sites, others, err := a.sitesFor(&req)
 	if err != nil {
 		return nil, err
 	}
-	fleet, err := latest.FindFleet(ctx, sites, a.otherSites, req, []string{cmp.Or(req.HostPattern, "*")}, a.warn)
+	fleet, err := latest.FindFleet(ctx, sites, others, req, []string{cmp.Or(req.HostPattern, "*")}, a.warn)
 	if err != nil {
 		return nil, err
 	}

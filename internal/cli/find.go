@@ -236,11 +236,17 @@ func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*ch
 		}
 		list = nil
 		r.Widen(ctx, site)
-		for info, err := range r.list(ctx, site, req, false) {
+		var others api.Others
+		for info, err := range r.list(ctx, site, req, r.readable(&others)) {
 			if err != nil {
 				return err
 			}
-			list = append(list, choose.Open(info, "/", []*client.Site{site}, r.warn))
+			list = append(list, choose.Open(info, "/", r.listersFirst(site, &info), r.warn))
+		}
+		if others.Stay {
+			r.missed = fmt.Errorf("%w; leave out --site to search those too", leftOut(site.Name, others))
+		} else if len(others.Sites) > 0 {
+			r.warn(leftOut(site.Name, others))
 		}
 		return nil
 	})

@@ -6,13 +6,16 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/mount"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func mountCommand(a *app) *cobra.Command {
@@ -33,12 +36,20 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			return a.listAt(cmd.Context(), func(site *client.Site) error {
 				pins := &fetch.Pins{Site: site}
 				defer pins.Close()
+				warned := new(sync.Once)
 				cfg.Dir, cfg.Source, cfg.Latest = args[0], pins.Source, a.latestForMount(req, pins)
 				cfg.Snapshots = func(ctx context.Context) iter.Seq2[api.SnapshotInfo, error] {
-					return among.list(ctx, site, req, false)
+					return among.listForMount(ctx, site, req, pins, warned)
 				}
 				cfg.Resolve = func(ctx context.Context, prefix string) error {
 					_, err := site.Resolve(ctx, api.ResolveRequest{Spec: prefix})
+					for _, other := range site.Others {
+						if rpc.CodeOf(err) != rpc.NotFound {
+							break
+						} else if _, missed := other.Resolve(ctx, api.ResolveRequest{Spec: prefix}); missed == nil {
+							err = nil
+						}
+					}
 					if err != nil {
 						a.warn(err)
 					}
@@ -55,6 +66,26 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 	among = newSnapshotFilter(a, cmd)
 	cmd.Flags().BoolVar(&cfg.AllowOther, "allow-other", false, "let other users read what the recorded permissions allow")
 	return cmd
+}
+
+// listForMount yields the snapshots to show, and tells pins of those that only other sites list.
+func (n *snapshotFilter) listForMount(ctx context.Context, site *client.Site, req api.LatestRequest, pins *fetch.Pins, warned *sync.Once) iter.Seq2[api.SnapshotInfo, error] {
+	return func(yield func(api.SnapshotInfo, error) bool) {
+		var others api.Others
+		for info, err := range n.list(ctx, site, req, n.readable(&others)) {
+			if sites := n.listersFirst(site, &info); sites[0] != site {
+				pins.Locate(info.ID, sites...)
+			}
+			if !yield(info, err) {
+				return
+			}
+		}
+		if len(others.Sites) > 0 {
+			warned.Do(func() {
+				n.messages.Printf("warning: %v; leave out --site to mount those too", leftOut(site.Name, others))
+			})
+		}
+	}
 }
 
 // latestForMount finds a folder's latest as every command does, and gives each warning once. Its calls must not overlap.
@@ -76,7 +107,7 @@ func (a *app) latestForMount(among api.LatestRequest, pins *fetch.Pins) func(con
 			}
 		})
 		if err == nil {
-			pins.Locate(info.ID, sites...)
+			pins.Locate(info.ID, choose.Inside(info, sites)...)
 		}
 		return info, err
 	}

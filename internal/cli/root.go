@@ -66,6 +66,7 @@ func commands(a *app) map[string][]*cobra.Command {
 			lockCommand(a),
 			a.alsoOffline(trashCommand(a)),
 			policyCommand(a),
+			placementCommand(a),
 			siteCommand(a),
 			hurryCommand(a),
 			limitCommand(a),

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/choose"
+	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/host/localpath"
 )
 
@@ -82,12 +83,27 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 	return req, err
 }
 
+// listing says how a site is to list its snapshots.
+type listing struct {
+	// complete has a site that is rebuilding refuse, and anywhere has it include what only other sites list.
+	complete, anywhere bool
+	// others, unless nil, is set to what the list leaves out.
+	others *api.Others
+}
+
 // list yields the snapshots at a site that match req. Those of a bucket match only if req names their dataset, or n.buckets is set.
-func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest, complete bool) iter.Seq2[api.SnapshotInfo, error] {
+func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest, how listing) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		lists := api.Lists{LatestRequest: &req}
-		for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Paths: req.Paths, Complete: complete, Buckets: n.buckets}) {
-			if (err != nil || choose.Matches(ctx, &lists, site, info, n.warn)) && !yield(info, err) {
+		ask := api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Paths: req.Paths, Complete: how.complete, Buckets: n.buckets, Anywhere: how.anywhere}
+		if len(req.Paths) > 0 && req.Host != "" && n.offline == nil && failover.RecallFence(n.loaded, req.Host).Check(site.Name) != nil {
+			ask.Paths = nil // They only save the site some sending.
+		}
+		if how.others != nil {
+			ask.OthersAmong = &api.LatestRequest{HostPattern: req.HostPattern, Dataset: req.Dataset, DatasetPattern: req.DatasetPattern}
+		}
+		for info, err := range site.SnapshotsBeside(ctx, ask, cmp.Or(how.others, new(api.Others))) {
+			if (err != nil || choose.Matches(ctx, &lists, n.listersFirst(site, &info)[0], info, n.warn)) && !yield(info, err) {
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/latest"
@@ -22,6 +22,7 @@ import (
 func snapshotsCommand(a *app) *cobra.Command {
 	var among *snapshotFilter
 	var last uint
+	var everywhere bool
 	cmd := &cobra.Command{
 		Use:   "snapshots [ID...]",
 		Short: "List the snapshots that a site can restore",
@@ -39,19 +40,16 @@ A host that has had several machines also shows which one made the snapshot.`,
 				return err
 			}
 			among.buckets = a.offline != nil // No other command finds them in an archive.
-			var list []*snapshotJSON
-			err = a.preferComplete(func(site *client.Site, complete bool) error {
-				list = []*snapshotJSON{}
-				for info, err := range among.list(cmd.Context(), site, req, complete) {
-					if err != nil {
-						return err
-					}
-					list = append(list, describeSnapshot(&info))
-				}
-				return nil
-			})
+			if everywhere && a.siteName != "" {
+				return errors.New("give --everywhere or --site, and not both")
+			}
+			infos, err := among.listHereOrEverywhere(cmd.Context(), req, everywhere, len(ids) > 0)
 			if err != nil {
 				return err
+			}
+			list := make([]*snapshotJSON, len(infos))
+			for i := range infos {
+				list[i] = describeSnapshot(&infos[i])
 			}
 			if list, err = named(list, ids, &req); err != nil {
 				return err
@@ -63,6 +61,7 @@ A host that has had several machines also shows which one made the snapshot.`,
 	}
 	among = newSnapshotFilter(a, cmd)
 	cmd.Flags().UintVar(&last, "latest", 0, "only the newest `n` of each dataset")
+	cmd.Flags().BoolVar(&everywhere, "everywhere", false, "join the lists of all sites, of which placement rules may give each only a share")
 	return cmd
 }
 

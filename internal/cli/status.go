@@ -191,6 +191,9 @@ func statusContents(out *bytes.Buffer, s *api.SiteStatus) {
 	}
 	c, st := s.Snapshots, s.Storage
 	statusLine(out, "Snapshots: %d restorable here, %d on the way, %d in the trash.", c.Listed, c.Pending, c.Trashed)
+	if c.Elsewhere > 0 {
+		statusLine(out, "Placement: %d more at other sites only; see `meshvault snapshots --everywhere`.", c.Elsewhere)
+	}
 	statusLine(out, "Data: %s in %s, %s with parity; %s free.",
 		text.Bytes(st.Bytes), text.Count(st.Packs, "pack"), text.Bytes(st.UsedBytes), text.Bytes(st.FreeBytes))
 	if st.RepairingPacks+st.MovingPacks > 0 {

@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -28,21 +29,28 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 	answered := f.askAfresh(ctx, doubted)
 	resp := &api.AwaitResponse{}
 	var keepers []string
-	var expired bool
+	var expired, ruled, unkept bool
 	for version, replaying := uint64(0), true; ; {
 		changed := f.Group.Changed()
 		f.Group.View(func(r kv.Reader, _ consensus.Position) {
 			if v := ledger.Version(r); v != version || replaying {
 				e, _ := f.Catalog.Snapshots.Lookup(r, req.ID)
-				version, expired, keepers = v, e.Expired(), f.Catalog.Mesh.Keepers(r, listed.Snapshot.Host)
+				share := f.Catalog.Mesh.Placement(r).Of(listed.Snapshot.Host)
+				version, expired, keepers, ruled, unkept = v, e.Expired(), share.Keepers, len(share.Rules) > 0, len(share.Keepers) == 0
 				resp.Sites = slices.DeleteFunc(slices.Clone(e.Sites), func(site string) bool { return slices.Contains(doubted, site) })
-				if !slices.Contains(keepers, f.Catalog.Site) { // It has yet to hear that it was added.
+				if !slices.Contains(keepers, f.Catalog.Site) { // It is a branch, or has yet to hear that it was added.
 					keepers = append(keepers, f.Catalog.Site)
 				}
 				replaying = rebuild.IsReplaying(r) // The mesh may have members that the site has forgotten.
 			}
 		})
-		if req.Sites < 0 || req.Sites > len(keepers) && !replaying {
+		if ruled && !replaying && unkept && req.Sites == 0 {
+			return nil, rpc.Errorf(rpc.Elsewhere, "the placement rules leave host %s no keeper", listed.Snapshot.Host)
+		}
+		if ruled && !replaying && req.Sites > max(len(keepers), len(resp.Sites)) {
+			return nil, rpc.Errorf(rpc.Elsewhere, "can't wait for %d sites: by the placement rules, only %s will have it", req.Sites, strings.Join(keepers, ", "))
+		}
+		if req.Sites < 0 || !ruled && req.Sites > len(keepers) && !replaying {
 			return nil, rpc.Errorf(rpc.Invalid, "can't wait for %d sites: the mesh has %d", req.Sites, len(keepers))
 		}
 		resp.Done = len(resp.Sites) >= req.Sites

@@ -30,6 +30,9 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	if err := mayBackUp(ctx, req.Host, req.Time); err != nil {
 		return nil, err
 	}
+	if err := f.mustBeInside(req.Host); err != nil {
+		return nil, err
+	}
 	begun, err := f.Ingest.Begin(ctx, req)
 	if err != nil {
 		return nil, err
@@ -38,15 +41,20 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 		f.Began(ctx, req)
 	}
 	var seen uint64
-	f.Group.Look(func(r kv.Reader) { seen = changes.Position(r) })
+	var fence *api.Fence
+	f.Group.Look(func(r kv.Reader) { seen, fence = changes.Position(r), f.tellFence(r, req.Host, req.FenceRules) })
 	return &api.BeginResponse{
 		Base: f.describeID(begun.Base), Parents: begun.Parents, Began: begun.Began, LastPack: begun.LastPack, TakesRaw: begun.TakesRaw,
 		Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing, Started: begun.Started, OtherJobs: begun.OtherJobs, Seen: seen,
+		Fence: fence,
 	}, nil
 }
 
 func (f *front) upload(ctx context.Context, req *api.UploadRequest) (_ *api.UploadResponse, err error) {
 	if req.Host, err = ownHost(ctx, req.Host); err != nil {
+		return nil, err
+	}
+	if err := f.mustBeInside(req.Host); err != nil && req.Host != "" { // A seed names no host.
 		return nil, err
 	}
 	return f.Ingest.Upload(ctx, req)
@@ -62,6 +70,9 @@ func (f *front) signatures(ctx context.Context, req *api.SignaturesRequest) (*ap
 
 func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.CommitResponse, error) {
 	if err := mayBackUp(ctx, req.Host, req.Time); err != nil {
+		return nil, err
+	}
+	if err := f.mustBeInside(req.Host); err != nil {
 		return nil, err
 	}
 	outcome, err := f.Ingest.Commit(ctx, req, func() error { return f.ClaimName(ctx, req.Host) })

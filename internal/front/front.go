@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/detect"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -53,10 +54,13 @@ func Serve(c Config) {
 	f := &front{Config: c}
 	api.Ping.Handle(c.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) {
 		problem := f.Group.Blocked()
-		return &api.PingResponse{Ready: problem == "", Problem: problem}, nil
+		resp := &api.PingResponse{Ready: problem == "", Problem: problem}
+		f.Group.Look(func(r kv.Reader) { resp.Fences = members.AnyFence(r) })
+		return resp, nil
 	})
 	c.Mux.Readiness(func() bool { return f.Group.Blocked() == "" })
 	c.Mux.Screen(f.screen)
+	handle(f, api.AskFence, f.askFence)
 	handle(f, api.Begin, f.begin)
 	handle(f, api.Upload, explainNodesDown(f, f.upload))
 	handle(f, api.Signatures, f.signatures)

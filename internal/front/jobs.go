@@ -56,7 +56,13 @@ func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api
 			if _, ofBucket := record.BucketOf(name.Dataset); ofBucket || !req.Among.Covers(name.Host, name.Dataset) {
 				continue
 			}
-			latest.AddJobs(resp, req, slices.Collect(f.Catalog.Snapshots.Dataset(r, name.Host, name.Dataset)), lists.Matches)
+			entries := slices.Collect(f.Catalog.Snapshots.Dataset(r, name.Host, name.Dataset))
+			if len(req.Among.Paths) > 0 { // Only the keepers can tell whether such a snapshot has the paths.
+				entries = slices.DeleteFunc(entries, func(e catalog.Entry) bool {
+					return e.Snapshot.Abridged() && !e.Lost() && e.State == catalog.StateElsewhere
+				})
+			}
+			latest.AddJobs(resp, req, entries, lists.Matches)
 			datasets++
 			if datasets == jobsPage || len(resp.Jobs)+len(resp.Replaced)+len(resp.Idle) >= 10*jobsPage {
 				resp.Next = [2]string{name.Host, name.Dataset}

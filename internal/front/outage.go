@@ -47,7 +47,9 @@ func (f *front) vouchedSnapshots(ctx context.Context, req *api.SnapshotsRequest)
 		}
 		var hosts []string
 		for _, s := range resp.Snapshots {
-			hosts = append(hosts, s.Snapshot.Host)
+			if !req.Anywhere || slices.Contains(s.Sites, f.Catalog.Site) {
+				hosts = append(hosts, s.Snapshot.Host)
+			}
 		}
 		err = store.Vouch(r, nodes, slices.Compact(slices.Sorted(slices.Values(hosts))))
 	})

@@ -41,17 +41,20 @@ func (f *front) datasets(ctx context.Context, r kv.Reader, after catalog.Dataset
 	}
 }
 
-// visible is catalog.Snapshots.Visible. For an operator with a scope it reads only that one's hosts.
-func (f *front) visible(ctx context.Context, r kv.Reader, host, dataset string, cursor []byte) iter.Seq[catalog.Entry] {
+// lister is catalog.Snapshots.Visible or its like.
+type lister = func(r kv.Reader, host, dataset string, cursor []byte) iter.Seq[catalog.Entry]
+
+// inScope calls list. For an operator with a scope it reads only that one's hosts.
+func (f *front) inScope(ctx context.Context, r kv.Reader, list lister, host, dataset string, cursor []byte) iter.Seq[catalog.Entry] {
 	if host != "" || !rpc.Caller(ctx).Scoped() {
-		return f.Catalog.Snapshots.Visible(r, host, dataset, cursor)
+		return list(r, host, dataset, cursor)
 	}
 	return func(yield func(catalog.Entry) bool) {
 		for name := range f.datasets(ctx, r, catalog.DatasetName{}) {
 			if dataset != "" && name.Dataset != dataset {
 				continue
 			}
-			for e := range f.Catalog.Snapshots.Visible(r, name.Host, name.Dataset, cursor) {
+			for e := range list(r, name.Host, name.Dataset, cursor) {
 				if !yield(e) {
 					return
 				}

@@ -10,12 +10,16 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 func (f *front) seedKey(ctx context.Context, req *api.SeedKeyRequest) (*api.SeedKeyResponse, error) {
 	return &api.SeedKeyResponse{Key: f.Credentials.Secret(req.Purpose())}, f.Group.Read(ctx, func(r kv.Reader) error {
 		if req.For != "" && !slices.Contains(f.Catalog.Mesh.MemberNames(r), req.For) { //nolint:forbidigo // it checks a name
 			return rpc.Errorf(rpc.Invalid, "the mesh has no site %.80q", req.For)
+		}
+		if req.MadeFor != "" && req.MadeFor != f.Catalog.Site && members.OutsideSomeFence(r, f.Catalog.Site) {
+			return rpc.Errorf(rpc.Elsewhere, "the disks are for site %.80s, and may hold data that a fence keeps from site %s", req.MadeFor, f.Catalog.Site)
 		}
 		return nil
 	})

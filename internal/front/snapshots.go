@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -10,15 +11,20 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // One reply lists pageSize snapshots, or as many as have pageBytes of paths and tags.
 const pageSize, pageBytes = 5000, 4 << 20
 
 func (f *front) describe(r kv.Reader, e catalog.Entry) api.SnapshotInfo {
+	return f.describeUnder(r, e, f.shares(r)(e.Snapshot.Host))
+}
+
+func (f *front) describeUnder(r kv.Reader, e catalog.Entry, share members.Share) api.SnapshotInfo {
 	return api.SnapshotInfo{
 		ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites, Held: e.Held, LockedUntil: e.LockedUntil, Head: e.Head,
-		Sibling: len(f.Catalog.Snapshots.Siblings(r, &e)) > 0,
+		Sibling: len(f.Catalog.Snapshots.Siblings(r, &e)) > 0, Elsewhere: e.State == catalog.StateElsewhere, Only: share.Fence,
 	}
 }
 
@@ -55,14 +61,25 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
 		}
 		keeps := f.Catalog.Snapshots.Keeping(r, req.KeptBy)
-		for e := range f.visible(ctx, r, host, req.Dataset, req.After) {
+		entries, buckets := f.Catalog.Snapshots.Visible, req.Buckets || req.Dataset != ""
+		ruled, shareOf := members.EverRuled(r), f.shares(r)
+		if ruled {
+			page.Sites = f.Catalog.Mesh.Addresses(r)
+		}
+		if ruled && req.Anywhere {
+			entries = f.Catalog.Snapshots.Anywhere
+		} else if among := req.OthersAmong; ruled && among != nil && len(req.After) == 0 {
+			among.Host = host
+			page.Others = f.others(ctx, r, among, buckets)
+		}
+		for e := range f.inScope(ctx, r, entries, host, req.Dataset, req.After) {
 			if !mayKnow(ctx, e) || req.KeptBy != "" && !keeps(e.Snapshot.Host) {
 				continue // the cursor is the caller's to choose
 			}
-			if e.Snapshot.OfBucket() && !req.Buckets && req.Dataset == "" || len(req.Paths) > 0 && !wanted.Matches(&e.Snapshot) {
+			if e.Snapshot.OfBucket() && !buckets || len(req.Paths) > 0 && !wanted.Matches(&e.Snapshot) {
 				continue
 			}
-			if full := page.add(f.describe(r, e)); full {
+			if full := page.add(f.describeUnder(r, e, shareOf(e.Snapshot.Host))); full {
 				page.Next = e.Cursor()
 				break
 			}
@@ -100,6 +117,8 @@ func (f *front) byPrefix(ctx context.Context, r kv.Reader, req *api.ResolveReque
 			return found, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
 		case e.Expired() && !f.Catalog.Snapshots.StandsIn(r, e.ID):
 			why, advice = "has", " in its trash; `meshvault undelete` brings it back"
+		case e.Elsewhere() && !e.Lost():
+			why, advice = "does not keep", "; it is at "+strings.Join(e.Sites, ", ")
 		case !e.Listed():
 			why = "does not yet hold all of"
 		default:

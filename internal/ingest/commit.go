@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 )
@@ -199,6 +200,9 @@ func (in *Service) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 		Host: req.Host, Dataset: req.Dataset, Time: clock.Now(), Key: req.Key, Paths: req.Paths, Tags: req.Tags, Private: req.Private,
 		Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, Dropped: req.Dropped, MadeBy: cmp.Or(req.Job, record.JobOf(req.Paths)),
 		Busy: req.Busy, Unread: req.Unread, Recipe: req.Recipe, Annotations: annotationsOf(req),
+	}
+	if members.Fenced(r, req.Host) {
+		s.AbridgeToRoot()
 	}
 	if !req.Time.IsZero() { // Imported history follows nothing.
 		s.Time, s.Imported, s.ImportedAt = req.Time, true, s.Time

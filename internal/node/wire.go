@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/fleet"
 	"github.com/meshvault/meshvault/internal/admin/jobs"
 	"github.com/meshvault/meshvault/internal/admin/membership"
+	"github.com/meshvault/meshvault/internal/admin/placement"
 	"github.com/meshvault/meshvault/internal/buckets/census"
 	"github.com/meshvault/meshvault/internal/buckets/door"
 	"github.com/meshvault/meshvault/internal/config"
@@ -146,6 +147,7 @@ func (n *node) wire() error {
 		status.Replication(replicator.Report),
 		status.Collection(collector, verifier),
 		status.Settings(group),
+		status.Placement(group, cat),
 		status.Formats(group, cat),
 		status.Clashes(group, cat),
 		buckets.Section,
@@ -159,6 +161,7 @@ func (n *node) wire() error {
 		StoredBytes: func() uint64 { return chunks.Table.Summary().Bytes }, FloorGrowth: parts.Retention.FloorGrowth, Buckets: buckets.All, Failed: hosts.Failed,
 	})
 	n.run(morning.Run)
+	(&placement.Service{Group: group, Catalog: cat, Gossip: links, Sites: morning.Sites}).Serve(mux)
 	recordSignOuts, err := console.Serve(console.Config{
 		Catalog: cat, Group: group, Chunks: chunks.Lenient, Report: morning, Fleet: hosts, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Dir: n.dir, Log: log,
 	})

@@ -21,6 +21,7 @@ const (
 	Unavailable Code = "unavailable" // try another node; the call may have taken effect
 	Retired     Code = "retired"     // try another site
 	Rebuilding  Code = "rebuilding"  // try another site, or later
+	Elsewhere   Code = "elsewhere"   // the placement rules give that work to other sites
 	DisksAway   Code = "disks-away"  // read from another site
 	NodesDown   Code = "nodes-down"  // Unavailable, and no other node of the site would do better
 	Unsupported Code = "unsupported" // the node is too old for this request

@@ -152,6 +152,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A site lacks the newest snapshots of {{ $value }} hosts. Is it full or away? Run meshvault report."
+      - alert: MeshvaultPlacementUnmet
+        expr: max(meshvault_hosts_with_finding{finding=~"too_few_keepers|misplaced"}) > 0
+        for: 12h
+        labels: {severity: warning}
+        annotations:
+          summary: "For twelve hours, some hosts have had too few keepers, or copies outside their fence. Run meshvault placement list."
       - alert: MeshvaultBucketClash
         expr: max(meshvault_bucket_clashes) > 0
         labels: {severity: critical}

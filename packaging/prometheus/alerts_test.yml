@@ -342,6 +342,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "A site lacks the newest snapshots of 2 hosts. Is it full or away? Run meshvault report."}
+  - name: PlacementUnmet
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_hosts_with_finding{finding="misplaced",site="a"}', values: 2x740}
+    alert_rule_test:
+      - {eval_time: 11h, alertname: MeshvaultPlacementUnmet}
+      - eval_time: 725m
+        alertname: MeshvaultPlacementUnmet
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "For twelve hours, some hosts have had too few keepers, or copies outside their fence. Run meshvault placement list."}
   - name: Buckets
     interval: 1m
     input_series:

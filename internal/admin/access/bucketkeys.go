@@ -57,7 +57,11 @@ func (s *Service) issueBucketKey(ctx context.Context, req *api.BucketKeyRequest)
 		return nil, err
 	}
 	resp := &api.BucketKeyResponse{AccessKey: key, SecretKey: s.creds.SecretKey(key)}
-	s.group.Look(func(r kv.Reader) { resp.Sites = s.register.Catalog.Mesh.Addresses(r) })
+	s.group.Look(func(r kv.Reader) {
+		mesh := s.register.Catalog.Mesh
+		share := mesh.Placement(r).Of(req.Host)
+		resp.Sites = slices.DeleteFunc(mesh.Addresses(r), func(site api.SiteNodes) bool { return len(share.Rules) > 0 && !share.Keeps(site.Name) })
+	})
 	return resp, nil
 }
 

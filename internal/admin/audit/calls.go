@@ -26,6 +26,7 @@ var needNoDisks = []string{
 // ofTheKit are the calls that the recovery kit makes as one of the site's nodes.
 var ofTheKit = []string{
 	api.EmptyTrash.Path, api.TurnFloorOff.Path, api.SetLongestLock.Path, api.SetPolicy.Path, api.RemovePolicy.Path, api.RetireHosts.Path,
+	api.SetPlacement.Path, api.RemovePlacement.Path,
 }
 
 // intercept checks each caller against the site's latest state. It records reads of a snapshot's content

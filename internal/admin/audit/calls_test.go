@@ -14,7 +14,7 @@ var unaudited = strings.Fields(
 	// These change nothing.
 	`Ahead Audit Await AwaitVerdict BucketPoints Completeness ConsoleLink Credentials Expectations FindLatest Identify ListBuckets
 	ListJobs ListLimits ListPolicies ListQuotas ListSites Lost Nights Ping PlanPolicies Prepare PreviewForget Read Report Resolve
-	Signatures Snapshots Status Trash Usage WeighNode CentralJobs ListHosts ListRuns MatchHosts Poll ` +
+	Signatures Snapshots Status Trash Usage WeighNode CentralJobs ListHosts ListRuns MatchHosts Poll AskFence ListPlacement PlanPlacement ` +
 		// These only prepare a call that is recorded.
 		`Begin BeginChange End Renew Upload ` +
 		// These write their entry together with their change.

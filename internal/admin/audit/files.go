@@ -9,7 +9,9 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -27,7 +29,11 @@ var snapshotInDetail = regexp.MustCompile(`[0-9a-f]{64} of [^ "]+$`)
 // RecordDownload notes that the caller in ctx is about to be given a file by the console.
 func (l *Log) RecordDownload(ctx context.Context, from *catalog.Entry, path string) error {
 	e := NewEvent(ctx, downloadAction, fmt.Sprintf("%s of %s/%s", from.ID, from.Snapshot.Host, from.Snapshot.Dataset))
-	e.Entry.SealedPath = l.sealer.Seal(fmt.Appendf(nil, "%.*q", maxPath, path))
+	l.group.Look(func(r kv.Reader) {
+		if !members.Fenced(r, from.Snapshot.Host) { // Every site gets the entry, and has the key.
+			e.Entry.SealedPath = l.sealer.Seal(fmt.Appendf(nil, "%.*q", maxPath, path))
+		}
+	})
 	return l.Record(ctx, e)
 }
 

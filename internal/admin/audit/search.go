@@ -10,6 +10,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // A search may read the manifests of every snapshot, and gets one entry for them all. Otherwise two searches of a
@@ -42,6 +44,7 @@ func allNodes(encoded [][]byte) bool {
 
 // recordSearch notes that the caller in ctx is searching snapshots. The first call of a run writes the entry.
 // terms are what the caller says that it looks for, and where. They may name files, so they are sealed.
+// They may name those of a host with a fence, so a mesh that has one keeps none.
 func (l *Log) recordSearch(ctx context.Context, terms string) error {
 	purpose := rpc.PurposeOf(ctx)
 	read := seenRead{key: rpc.Caller(ctx).Key, purpose: purpose}
@@ -50,9 +53,11 @@ func (l *Log) recordSearch(ctx context.Context, terms string) error {
 	}
 	e := NewEvent(ctx, searchAction, "the names of files, for "+searchCommand)
 	e.Entry.Command, e.Run = searchCommand, purpose.Run
-	if terms != "" {
-		e.Entry.SealedPath = l.sealer.Seal(fmt.Appendf(nil, "%.*s", maxPath, terms))
-	}
+	l.group.Look(func(r kv.Reader) {
+		if terms != "" && !members.AnyFence(r) {
+			e.Entry.SealedPath = l.sealer.Seal(fmt.Appendf(nil, "%.*s", maxPath, terms))
+		}
+	})
 	if err := l.Record(ctx, e); err != nil {
 		return err
 	}

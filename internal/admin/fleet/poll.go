@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -21,6 +22,7 @@ func (s *Service) poll(ctx context.Context, req *api.PollRequest) (*api.PollResp
 	if err := checkPoll(req); err != nil {
 		return nil, err
 	}
+	s.hideNames(rpc.Caller(ctx).Name, req.Runs)
 	wait.Wake(s.polled)
 	name, greets := rpc.Caller(ctx).Name, req.Hold <= 0 && !req.Leaving
 	if greets { // A new host's first answer must have its jobs.
@@ -53,6 +55,19 @@ func (s *Service) poll(ctx context.Context, req *api.PollRequest) (*api.PollResp
 		case <-over.C:
 			last = true
 		case <-p.wake:
+		}
+	}
+}
+
+// hideNames takes the messages out of a fenced host's runs, which any site may ask for.
+func (s *Service) hideNames(host string, runs []api.AgentRun) {
+	for i := range runs {
+		if runs[i].Message != "" {
+			s.Group.Look(func(r kv.Reader) {
+				if members.Fenced(r, host) {
+					runs[i].Message = api.FencedMessage
+				}
+			})
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (f *Fleet) Follow(c *catalog.Catalog, r kv.Reader, now time.Time) {
 
 func (f *Fleet) update(c *catalog.Catalog, r kv.Reader, now time.Time, leeway int) {
 	f.costs.Update(r, leeway, follow.Source[string, hostCosts]{
-		Topic: catalog.CostChanges, All: hosts(c, r),
+		Topic: catalog.CostChanges, All: c.Snapshots.Hosts(r),
 		Read:  func(host string) (hostCosts, bool) { return readCosts(r, host, now) },
 		Stale: func(_ string, h hostCosts) bool { return now.Before(h.since) },
 	})

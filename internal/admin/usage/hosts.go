@@ -3,7 +3,6 @@ package usage
 import (
 	"cmp"
 	"context"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -25,19 +24,6 @@ const (
 	growthFactor               = 4
 	leastCompared, maxCompared = 2, 14
 )
-
-// hosts yields the hosts that have a snapshot in any state, in order.
-func hosts(c *catalog.Catalog, r kv.Reader) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		last := ""
-		for name := range c.Snapshots.Datasets(r, catalog.DatasetName{}) {
-			if name.Host != last && !yield(name.Host) {
-				return
-			}
-			last = name.Host
-		}
-	}
-}
 
 // Unlisted is what a host has added in the last night, and no snapshot in the catalog accounts for.
 type Unlisted struct {

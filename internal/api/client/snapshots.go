@@ -17,12 +17,21 @@ import (
 
 // Snapshots yields, page by page, the snapshots that the site can restore.
 func (s *Site) Snapshots(ctx context.Context, req api.SnapshotsRequest) iter.Seq2[api.SnapshotInfo, error] {
+	return s.SnapshotsBeside(ctx, req, new(api.Others))
+}
+
+// SnapshotsBeside is Snapshots that also sets others, for a request with OthersAmong.
+func (s *Site) SnapshotsBeside(ctx context.Context, req api.SnapshotsRequest, others *api.Others) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		for req := req; ; {
 			page, err := Call(ctx, s, api.Snapshots, new(req))
 			if err != nil {
 				yield(api.SnapshotInfo{}, err)
 				return
+			}
+			if len(req.After) == 0 {
+				*others = page.Others
+				s.SetMesh(page.Sites)
 			}
 			for _, info := range page.Snapshots {
 				if !yield(info, nil) {

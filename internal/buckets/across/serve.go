@@ -47,7 +47,7 @@ func (s *Service) serve() {
 	api.ShareBucket.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.share))
 }
 
-// known returns a bucket that the caller may name, and of which the site has heard.
+// known returns a bucket that the caller may name, of which the site has heard, and that it keeps.
 func (s *Service) known(ctx context.Context, b api.NamedBucket) (bucket.ID, error) {
 	id := bucket.ID{Owner: b.Host, Name: b.Name}
 	if !mayKnow(ctx, b.Host) {
@@ -58,7 +58,7 @@ func (s *Service) known(ctx context.Context, b api.NamedBucket) (bucket.ID, erro
 			!s.Catalog.Buckets.HasPoints(r, catalog.BucketName{Host: b.Host, Bucket: b.Name}) {
 			return rpc.Errorf(rpc.NotFound, "site %s knows of no bucket %q of host %q", s.Catalog.Site, b.Name, b.Host)
 		}
-		return nil
+		return s.Catalog.Mesh.MustKeep(r, b.Host)
 	})
 }
 
@@ -102,7 +102,13 @@ func (s *Service) findPoint(ctx context.Context, prefix string) (*catalog.Entry,
 	var found []catalog.Entry
 	err := s.Group.Read(ctx, func(r kv.Reader) error {
 		for e := range s.Catalog.Snapshots.ByPrefix(r, prefix) {
-			if e.Snapshot.Kind == record.KindPoint && mayKnow(ctx, e.Snapshot.Host) && s.Catalog.Buckets.CanOpen(r, e.ID) {
+			if e.Snapshot.Kind != record.KindPoint || !mayKnow(ctx, e.Snapshot.Host) {
+				continue
+			}
+			if err := s.Catalog.Mesh.MustKeep(r, e.Snapshot.Host); err != nil {
+				return err
+			}
+			if s.Catalog.Buckets.CanOpen(r, e.ID) {
 				found = append(found, e)
 			}
 		}

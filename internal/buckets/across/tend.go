@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/buckets/seals"
 	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/clock"
@@ -42,7 +43,9 @@ type chores struct {
 	adopt bool
 	// reseal says that no site lists the bucket's seal.
 	reseal bool
-	spent  []catalog.Displacement
+	// leave is the head that the site gives up, since it is no keeper any more, or zero.
+	leave record.ID
+	spent []catalog.Displacement
 	// point is the seal that becomes a restore point after untilPoint, or zero.
 	point      record.ID
 	untilPoint time.Duration
@@ -67,6 +70,9 @@ func (t *tender) tend(ctx context.Context, id bucket.ID) (again time.Duration, e
 	if c.reseal {
 		err = errors.Join(err, t.Buckets.Seal(ctx, id))
 	}
+	if !c.leave.IsZero() {
+		err = errors.Join(err, t.Buckets.Journal.Leave(ctx, id, c.leave))
+	}
 	if len(c.spent) > 0 {
 		_, failed := t.commands.expire.Propose(ctx, t.Group, &c.spent)
 		err = errors.Join(err, failed)
@@ -90,6 +96,15 @@ func (t *tender) plan(r kv.Reader, id bucket.ID) (c chores, _ error) {
 	}
 	v := look(r, t.Catalog, id)
 	c.adopt, c.reseal = v.ToAdopt() != nil, v.Head != nil && len(v.Head.Sites) == 0
+	if t.Catalog.Mesh.MustKeep(r, id.Owner) != nil {
+		head := journal.Load(r, id)
+		if head.IsSealed() && v.MayLeave() && t.Catalog.Mesh.Placement(r).Of(id.Owner).Enough() {
+			return chores{leave: head.Seal}, v.err
+		}
+		// The keepers take in each other's seals. This site only sees to it that they can get its own writes.
+		c.adopt = v.Head != nil && v.ToAdopt() == v.Head
+		return c, v.err
+	}
 	// Sites that have retired each other each count as the only member, and would expire the seals that the other is fetching.
 	if self, _ := members.Recorded(r, v.Site); !self.Retired {
 		for s, successor := range v.Spent() {

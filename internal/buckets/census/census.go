@@ -69,9 +69,10 @@ func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket
 		}
 	}
 	names, _ := c.Catalog.Buckets.Changed(r, 0)
+	placed := c.Catalog.Mesh.Placement(r)
 	for _, name := range names {
 		id := bucket.ID{Owner: name.Host, Name: name.Bucket}
-		if head := journal.Load(r, id); head.Exists || !head.Seal.IsZero() || host != "" && host != name.Host || c.clashed(r, name) {
+		if head := journal.Load(r, id); head.Exists || !head.Seal.IsZero() || host != "" && host != name.Host || c.clashed(r, name) || !c.keeps(placed, name.Host) {
 			continue
 		}
 		if awaited := across.Awaited(r, c.Catalog, id); len(awaited) > 0 {
@@ -80,7 +81,7 @@ func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket
 			}
 		}
 	}
-	return slices.Values(all)
+	return slices.Values(append(all, c.elsewhere(r, host, now, false, false)...))
 }
 
 // awaitedSince returns the time of an awaited seal, or of the first in the run of newest seals that the site has yet to fetch.
@@ -155,9 +156,10 @@ func (c Census) heads(r kv.Reader, host string) iter.Seq2[bucket.ID, journal.Hea
 
 func (c Census) describe(r kv.Reader, host string, now time.Time, wanted func(name catalog.BucketName, exists bool) bool) iter.Seq[api.Bucket] {
 	return func(yield func(api.Bucket) bool) {
+		placed := c.Catalog.Mesh.Placement(r)
 		for id, head := range c.heads(r, host) {
 			info, exists := c.Journal.Info(r, id, head.Setup)
-			if !wanted(catalog.BucketName{Host: id.Owner, Bucket: id.Name}, exists) {
+			if !info.ReadOnly && !c.keeps(placed, id.Owner) || !wanted(catalog.BucketName{Host: id.Owner, Bucket: id.Name}, exists) {
 				continue
 			}
 			standing := across.Standing(r, c.Catalog, id, now)
@@ -204,7 +206,13 @@ func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.Buckets
 		buckets = c.deleted
 	}
 	return resp, c.Group.Read(ctx, func(r kv.Reader) error {
-		for b := range buckets(r, req.Host, clock.Now()) {
+		all := buckets(r, req.Host, clock.Now())
+		if more := c.elsewhere(r, req.Host, clock.Now(), req.Deleted, true); len(more) > 0 {
+			all = slices.Values(slices.SortedFunc(slices.Values(slices.AppendSeq(more, all)), func(a, b api.Bucket) int {
+				return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Name, b.Name))
+			}))
+		}
+		for b := range all {
 			if n := len(resp.Buckets); n >= pageSize && resp.Buckets[n-1].Host != b.Host {
 				resp.Next = resp.Buckets[n-1].Host
 				break

@@ -75,5 +75,5 @@ type rules struct{ catalog *catalog.Catalog }
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{rules{cat}.write(), rules{cat}.advance(), rules{cat}.noteLoss(), rules{cat}.noteRescue()}
+	return []consensus.AnyCommand{rules{cat}.write(), rules{cat}.advance(), rules{cat}.noteLoss(), rules{cat}.noteRescue(), rules{cat}.leave()}
 }

@@ -12,13 +12,16 @@ import (
 )
 
 // Roots yields the chunks and subtrees that buckets need and no snapshot may have: those of unsealed writes, of parts, and of the locks in restore points.
-// It also yields the tree of a bucket whose seal has been freed, as a site that was rolled back may find.
+// It also yields the tree of a bucket whose seal has been freed, as a site that was rolled back may find,
+// or is no root since the site does not keep it.
 // With each comes what needs it.
 func (j *Journal) Roots(r kv.Reader) iter.Seq2[manifest.Ref, gate.Holder] {
 	return func(yield func(manifest.Ref, gate.Holder) bool) {
 		for id, h := range Heads(r, "") {
 			holder := gate.Holder{Name: describe(id)}
-			if root, _ := j.catalog.Snapshots.Tree(r, h.Seal); root != h.State.Root && !yield(manifest.Ref{Name: h.State.Root, Node: true}, holder) {
+			root, listed := j.catalog.Snapshots.Tree(r, h.Seal)
+			unrooted := root != h.State.Root || !listed && !root.IsZero() && j.catalog.Mesh.MustKeep(r, id.Owner) != nil
+			if unrooted && !yield(manifest.Ref{Name: h.State.Root, Node: true}, holder) {
 				return
 			}
 			if h.Shown != nil && slices.ContainsFunc(h.Shown.Locks, func(w tree.Write) bool { return !yieldRefs(w.Content, holder, yield) }) {

@@ -84,6 +84,18 @@ func Abridge(paths []string) (listed [][]byte) {
 	return [][]byte{common[:max(1, bytes.LastIndexByte(common, '/'))]}
 }
 
+// AbridgeToRoot makes a draft name no file, as the record of a host with a fence must. Its manifest still shows the sources.
+// Unlike the result of HideNames, it is stored, and has an ID of its own.
+func (s *Snapshot) AbridgeToRoot() {
+	root := [][]byte{[]byte("/")}
+	if s.MadeBy = s.Job(); s.MadeBy.Central() && JobOf(s.Paths) != JobOf(root) {
+		notes := map[string]string{NoteAbridged: "true"}
+		maps.Copy(notes, s.Annotations)
+		s.Annotations = notes
+	}
+	s.Paths = root
+}
+
 // noteHidden marks what HideNames has made.
 const noteHidden = "names_hidden"
 

@@ -157,7 +157,7 @@ func (a *agent) do(ctx context.Context, order api.AgentJob, r *run, began time.T
 	defer wait.Wake(a.reconsider)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r.State, r.Snapshot, r.Message, r.ended = outcome.State, outcome.Snapshot, api.FailureMessage(outcome.Message), time.Now()
+	r.State, r.Snapshot, r.Message, r.ended = outcome.State, outcome.Snapshot, a.fitToTell(outcome.Message), time.Now()
 	job := a.state.Jobs[order.Name]
 	if job == nil {
 		return

@@ -259,6 +259,17 @@ func (a *agent) sayGoodbye(ctx context.Context) {
 	}
 }
 
+// fitToTell returns a run's message as the sites may hear it.
+func (a *agent) fitToTell(message string) string {
+	if message == "" {
+		return ""
+	}
+	if profile, err := a.Profile(); err == nil && failover.RecallFence(profile, profile.Credentials.Identity().Name).Known().Fenced {
+		return api.FencedMessage
+	}
+	return api.FailureMessage(message)
+}
+
 // reportFailure tells a site of a failure that no run can tell of. If that fails too, the dataset shows as late.
 func (a *agent) reportFailure(ctx context.Context, job string, cause api.Cause, message string) {
 	profile, err := a.Profile()
@@ -268,7 +279,7 @@ func (a *agent) reportFailure(ctx context.Context, job string, cause api.Cause, 
 	sites, _ := profile.Choose(a.Site)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWords)
 	defer cancel()
-	_, _ = failover.CallOnce(ctx, profile, sites, api.BackupFailed, &api.FailureRequest{
+	_ = failover.ReportFailure(ctx, profile, sites, &api.FailureRequest{
 		Host: profile.Credentials.Identity().Name, Dataset: job, Job: record.CentralJob(job), Cause: cause, Message: api.FailureMessage(message),
 	})
 }

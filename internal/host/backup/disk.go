@@ -53,6 +53,14 @@ func (b *Backup) findDiskBase(ctx context.Context, site *client.Site) (id record
 	return found.Snapshot.ID, nil
 }
 
+// listedPaths returns the sources as the snapshot's record is to list them.
+func (b *Backup) listedPaths() [][]byte {
+	if b.Fence.Known().Fenced {
+		return [][]byte{[]byte("/")}
+	}
+	return record.Abridge(b.sources.paths)
+}
+
 func (b *Backup) annotations() map[string]string {
 	notes := map[string]string{}
 	if b.Checkpoint != "" {
@@ -61,7 +69,7 @@ func (b *Backup) annotations() map[string]string {
 	if b.unlisted.Load() {
 		notes[record.NoteUnlisted] = "true"
 	}
-	if paths := b.sources.paths; b.Central && record.JobOf(record.Abridge(paths)) != record.JobOf(paths) {
+	if b.Central && record.JobOf(b.listedPaths()) != record.JobOf(b.sources.paths) {
 		notes[record.NoteAbridged] = "true"
 	}
 	return notes

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/image"
 	"github.com/meshvault/meshvault/internal/host/upload"
@@ -52,6 +53,8 @@ type Options struct {
 	DryRun bool
 	// Limit is the most bytes to upload in a second. Zero is no limit.
 	Limit int
+	// Fence may be nil.
+	Fence *failover.Fence
 	// Cache may be nil.
 	Cache *cache.Cache
 	// Notify, unless nil, is told of events as they happen, concurrently.

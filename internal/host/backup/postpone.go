@@ -20,6 +20,13 @@ type postponement struct {
 // begin opens the backup at a site, or returns a failover.PostponedError.
 func (b *Backup) begin(ctx context.Context, site *client.Site, req *api.BeginRequest) (*api.BeginResponse, error) {
 	begun, err := client.Call(ctx, site, api.Begin, req)
+	if err == nil {
+		b.Fence.Learn(begun.Fence)
+		if outside := b.Fence.Check(site.Name); outside != nil { // The site has lost the rule.
+			site.Unpin(ctx, req.Key)
+			return nil, outside
+		}
+	}
 	if b.DryRun || !b.committing.IsZero() || ctx.Err() != nil { // A site that got a commit may have saved it.
 		return begun, err
 	}

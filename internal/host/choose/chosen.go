@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -39,8 +40,19 @@ const worthAllLinks = 16 << 20
 // NoSuchPathError says that a snapshot lacks a path.
 type NoSuchPathError struct{ error }
 
+// Inside returns the first of some sites, and those others that may be told the names of a snapshot's files.
+func Inside(info *api.SnapshotInfo, sites []*client.Site) []*client.Site {
+	if len(info.Only) == 0 {
+		return sites
+	}
+	return slices.DeleteFunc(slices.Clone(sites), func(site *client.Site) bool {
+		return site != sites[0] && !slices.Contains(info.Only, site.Name) && !slices.Contains(info.Sites, site.Name)
+	})
+}
+
 // Open returns a snapshot that is read from the first of the sites. warn hears why another had to step in.
 func Open(info api.SnapshotInfo, folder string, sites []*client.Site, warn func(error)) *Chosen {
+	sites = Inside(&info, sites)
 	sources := make([]chunk.Source, len(sites))
 	for i, site := range sites {
 		sources[i] = fetch.Source(site, info.ID)

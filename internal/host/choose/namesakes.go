@@ -14,7 +14,8 @@ import (
 // mayBeMadeUp reports whether the path may be that of a disk or a stream, and so of no file of the host.
 // A snapshot has no mark for those, but each is a source of its own that only its owner can read. A real file of that kind is marked, from release 0.5 on.
 func (c *candidate) mayBeMadeUp() bool {
-	return c.entry != nil && c.entry.Type == manifest.File && c.entry.Mode == 0o600 && !c.entry.OnHost && slices.Contains(SourcePaths(&c.Snapshot), c.path)
+	return c.entry != nil && c.entry.Type == manifest.File && c.entry.Mode == 0o600 && !c.entry.OnHost &&
+		(slices.Contains(SourcePaths(&c.Snapshot), c.path) || c.Snapshot.Abridged())
 }
 
 // checkNamesakes fails if two datasets have different disks or streams at the path. Neither is a version of the other.

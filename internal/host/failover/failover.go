@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ type Runner struct {
 	Sites func() ([]*client.Site, error)
 	// Notify tells the user of each move to another site.
 	Notify func(format string, args ...any)
-	// Declined is the class of refusal that another site may not share. Retired and Rebuilding always are.
+	// Declined is the class of refusal that another site may not share. Retired, Rebuilding and Elsewhere always are.
 	Declined rpc.Code
 	// RetryFor is how long to go on with further rounds.
 	RetryFor time.Duration
@@ -46,6 +47,8 @@ type attempts struct {
 	since time.Time
 	// refusal is the first of its kind, and last is the latest failure of any.
 	refusal, last error
+	// elsewhere is a refusal that only points to other sites, and so says less than their silence.
+	elsewhere, silence error
 }
 
 // FinalError ends a Run whatever its cause: the command can't be made again.
@@ -91,6 +94,9 @@ func (r Runner) Run(ctx context.Context, do func(sites []*client.Site) error) er
 			return err
 		}
 		if a.since.Equal(since) {
+			if a.elsewhere != nil && a.silence != nil {
+				a.last = fmt.Errorf("%v, and %w", a.elsewhere, a.silence) //nolint:errorlint // Only the silence gives the exit code.
+			}
 			return cmp.Or(a.refusal, a.last)
 		}
 	}
@@ -122,11 +128,15 @@ func (a *attempts) round(do func([]*client.Site) error, chosen func(failure) boo
 		case final:
 			return true, err
 		case errors.Is(err, client.ErrUnreachable):
-			if site.LastServed().Sub(began) > fruitfulAfter {
+			if a.silence = err; site.LastServed().Sub(began) > fruitfulAfter {
 				a.since = time.Now()
 			}
-		case err != nil && (code == rpc.Retired || code == rpc.Rebuilding || code == a.Declined):
-			a.refusal = cmp.Or(a.refusal, err)
+		case err != nil && (code == rpc.Retired || code == rpc.Rebuilding || code == rpc.Elsewhere || code == a.Declined):
+			if code == rpc.Elsewhere {
+				a.elsewhere = err
+			} else {
+				a.refusal = cmp.Or(a.refusal, err)
+			}
 		default:
 			return true, err
 		}

@@ -21,20 +21,22 @@ const (
 type node struct {
 	client *rpc.Client
 	addr   string
+	// mayFence is from its answer to a ping.
+	mayFence bool
 }
 
-// CallOnce makes a call that is not worth waiting for, at the first node of any of the sites that says that it is ready.
+// atFirstReady makes calls that are not worth waiting for, at the first node of any of the sites that says that it is ready.
 // It repeats nothing: it fails at once if all refuse connections, and leaves no copy of the call with a paused node.
-func CallOnce[Req, Resp any](ctx context.Context, profile *config.Profile, sites []config.Site, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
+func atFirstReady(ctx context.Context, profile *config.Profile, sites []config.Site, call func(context.Context, *node) error) error {
 	var first, rest []node
 	for _, site := range sites {
 		c := rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name})
 		defer c.Close()
 		for i, addr := range KnownNodes(profile, site) {
 			if i < firstNodes {
-				first = append(first, node{c, addr})
+				first = append(first, node{client: c, addr: addr})
 			} else {
-				rest = append(rest, node{c, addr})
+				rest = append(rest, node{client: c, addr: addr})
 			}
 		}
 	}
@@ -42,9 +44,9 @@ func CallOnce[Req, Resp any](ctx context.Context, profile *config.Profile, sites
 	defer cancel()
 	n := firstReady(ctx, slices.Concat(first, rest))
 	if n == nil {
-		return nil, client.ErrUnreachable
+		return client.ErrUnreachable
 	}
-	return m.Call(ctx, n.client, n.addr, req)
+	return call(ctx, n)
 }
 
 func firstReady(ctx context.Context, nodes []node) *node {
@@ -56,6 +58,8 @@ func firstReady(ctx context.Context, nodes []node) *node {
 			go func() {
 				if pong, err := api.Ping.Call(ctx, n.client, n.addr, &rpc.Empty{}); err != nil || !pong.Ready {
 					n = nil
+				} else {
+					n.mayFence = pong.Fences
 				}
 				answers <- n
 			}()

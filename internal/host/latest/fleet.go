@@ -319,7 +319,7 @@ func (f *Fleet) drop(site *client.Site, why error) {
 	defer f.mu.Unlock()
 	if at := slices.Index(f.sites, site); at >= 0 && len(f.sites) > 1 {
 		f.sites = slices.Delete(slices.Clone(f.sites), at, at+1)
-		if isRetired(site, f.sites) {
+		if IsRetired(site, f.sites) {
 			return
 		}
 		f.unreachable = append(f.unreachable, site.Name)

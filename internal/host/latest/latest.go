@@ -135,7 +135,19 @@ func pollFor(ctx context.Context, sites []*client.Site, req *api.LatestRequest, 
 			late = true
 		}
 	}
+	all.dropGuesses(req)
 	return all
+}
+
+// dropGuesses takes out the snapshots that a site has offered for a request's paths without being able to read their
+// manifests, where a site that can has answered. One that keeps none of a host would otherwise offer another job's for ever.
+func (all replies) dropGuesses(req *api.LatestRequest) {
+	for _, r := range all.answered() {
+		if p := r.Pending; p != nil && p.Elsewhere && len(req.Paths) > 0 && p.Snapshot.Abridged() &&
+			slices.ContainsFunc(all.answered(), func(other *reply) bool { return other.Rebuilding == "" && slices.Contains(p.Sites, other.site.Name) }) {
+			r.Pending = nil
+		}
+	}
 }
 
 // lackOnlyRetired reports whether all sites that have yet to answer have left the mesh.
@@ -148,11 +160,11 @@ func (all replies) callRetired(site *client.Site) bool {
 	for _, r := range all.answered() {
 		witnesses = append(witnesses, r.site)
 	}
-	return isRetired(site, witnesses)
+	return IsRetired(site, witnesses)
 }
 
-// isRetired reports whether some of the witnesses have called a site retired, and none a member. Profiles still name such a site.
-func isRetired(site *client.Site, witnesses []*client.Site) (retired bool) {
+// IsRetired reports whether some of the witnesses have called a site retired, and none a member. Profiles still name such a site.
+func IsRetired(site *client.Site, witnesses []*client.Site) (retired bool) {
 	for _, witness := range witnesses {
 		for _, named := range witness.Mesh() {
 			if named.Name == site.Name && !named.Retired {
@@ -266,7 +278,7 @@ func (all replies) decide(chosenSite bool) (*reply, error) {
 	switch {
 	case !slices.ContainsFunc(answered, func(r *reply) bool { return !r.Stale }):
 		return nil, fmt.Errorf("%s, so it can't tell which snapshot is the latest; wait for that, or use another site", first.Rebuilding)
-	case pending != nil && (best == nil || !chosenSite || best.Rebuilding != ""):
+	case pending != nil && (best == nil || !chosenSite || pending.Elsewhere || best.Rebuilding != ""):
 		return nil, outOfReach(pending, best)
 	case best == nil && first.Rebuilding != "":
 		return nil, fmt.Errorf("%s, and lists %w yet", first.Rebuilding, ErrNone)

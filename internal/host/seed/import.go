@@ -93,7 +93,7 @@ func (in *intake) open(ctx context.Context, dir string) (l label, key [32]byte, 
 	} else if err != nil {
 		return l, key, err
 	}
-	resp, err := client.Call(ctx, in.site, api.SeedKey, &api.SeedKeyRequest{Seed: l.Seed})
+	resp, err := client.Call(ctx, in.site, api.SeedKey, &api.SeedKeyRequest{Seed: l.Seed, MadeFor: l.For})
 	if err != nil {
 		return l, key, err
 	}

@@ -232,3 +232,9 @@ func AsOldRelease(call rpc.Request) {
 		req.TakesFound = false
 	}
 }
+
+// Remains answers as if another site that has those records had asked for a chunk by name.
+func (r *Replicator) Remains(ctx context.Context, name chunk.Name, have record.Vector) error {
+	_, err := r.serveRemains(ctx, &remainsRequest{[]chunk.Name{name}, have})
+	return err
+}

@@ -104,6 +104,11 @@ func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmen
 // export answers another site's request with the help of the node that announced
 // the segment. If none did, its ID picks one, so that all sites share one encoding.
 func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *segmentReply, err error) {
+	if req.Snapshot != nil { // Otherwise the segment is of an offer, which only keepers get.
+		if err := r.mayServe(ctx, *req.Snapshot); err != nil {
+			return nil, err
+		}
+	}
 	live, holder, began := r.Group.Current(), r.Group.Self(), time.Now()
 	if i := slices.IndexFunc(live, func(m consensus.Member) bool { return m.Addr == req.Node }); i >= 0 {
 		holder = live[i]

@@ -27,10 +27,11 @@ func (r *Replicator) hurry(ctx context.Context, req *api.HurryRequest) (*api.Hur
 		return nil, err
 	}
 	var found []catalog.Entry
+	var notKept error
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
 		for e := range r.Catalog.Snapshots.ByPrefix(state, req.Spec) {
 			if !e.Expired() && rpc.Caller(ctx).Sees(e.Snapshot.Host) {
-				found = append(found, e)
+				found, notKept = append(found, e), r.Catalog.Mesh.MustKeep(state, e.Snapshot.Host)
 				if len(found) > 1 {
 					return
 				}
@@ -44,6 +45,8 @@ func (r *Replicator) hurry(ctx context.Context, req *api.HurryRequest) (*api.Hur
 		return nil, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
 	case found[0].Listed():
 		return &api.HurryResponse{ID: found[0].ID, Listed: true}, nil
+	case notKept != nil:
+		return nil, notKept
 	}
 	_, err := consensus.CallLeader(ctx, r.Group, r.Client, askHurry, &found[0].ID)
 	return &api.HurryResponse{ID: found[0].ID}, err

@@ -30,14 +30,17 @@ type remainsReply struct {
 	Unsure bool `cbor:",omitzero"`
 }
 
-func (r *Replicator) serveRemains(ctx context.Context, names *[]chunk.Name) (*remainsReply, error) {
-	if len(*names) > elsewhere.NamesAtOnce {
+func (r *Replicator) serveRemains(ctx context.Context, req *remainsRequest) (*remainsReply, error) {
+	if err := r.mayServeByName(ctx, req.Have); err != nil {
+		return nil, err
+	}
+	if len(req.Names) > elsewhere.NamesAtOnce {
 		return nil, rpc.Errorf(rpc.Invalid, "ask for at most %d chunks at a time", elsewhere.NamesAtOnce)
 	}
-	encoded, whole, err := r.readRemains(ctx, *names)
+	encoded, whole, err := r.readRemains(ctx, req.Names)
 	unsure := err == nil && !whole && !r.Store.Health.AllPresent(ctx)
 	if err == nil && !whole && !unsure { // The node may have caught up, or a disk returned, only since the read.
-		encoded, _, err = r.readRemains(ctx, *names)
+		encoded, _, err = r.readRemains(ctx, req.Names)
 	}
 	return &remainsReply{Bulk: rpc.Bulk{Parts: encoded}, Unsure: unsure}, err
 }
@@ -86,7 +89,11 @@ func (d *director) fetchNamed(ctx context.Context, site string, turn int, names 
 		names = names[len(asked):]
 		err = d.withinCaps(ctx, site, len(asked)*each, func() (int, error) {
 			reply, err := wan.Watch(ctx, p.Link, schedule.StallTime(turn), func(ctx context.Context) (*remainsReply, error) {
-				return wan.Fetch(ctx, p.Link, wan.Transfer{Turn: turn, Patience: namedPatience}, getRemains, &asked)
+				transfer := wan.Transfer{Turn: turn, Patience: namedPatience}
+				if have := d.recordsIfRuled(); have != nil {
+					return wan.Fetch(ctx, p.Link, transfer, getRemainsKnowing, &remainsRequest{asked, have})
+				}
+				return wan.Fetch(ctx, p.Link, transfer, getRemains, &asked)
 			})
 			if err != nil {
 				return 0, err

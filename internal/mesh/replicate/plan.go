@@ -48,6 +48,9 @@ func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planRepl
 	if !r.Group.KeepsUp() || r.Group.CatchUp(ctx) != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "the node has not caught up with site %s", r.site)
 	}
+	if err := r.mayServe(ctx, req.Snapshot); err != nil {
+		return nil, err
+	}
 	began, key := time.Now(), planRequest{Root: req.Root, Base: req.Base}
 	reply, next, err := r.plans.page(ctx, key, req.Skip, func(ctx context.Context, emit func(*planReply, int) error) (*planReply, error) {
 		p := &planner{Replicator: r, req: req, emit: emit}

@@ -30,6 +30,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/format/zstandard"
@@ -132,7 +133,10 @@ func New(c Config) *Replicator {
 	doOpen.Handle(c.Mux, r.serveHere)
 	doImport.Handle(c.Mux, r.importSegment)
 	getPlan.Handle(c.Mux, r.servePlan)
-	getRemains.Handle(c.Mux, r.serveRemains)
+	getRemainsKnowing.Handle(c.Mux, r.serveRemains)
+	getRemains.Handle(c.Mux, func(ctx context.Context, names *[]chunk.Name) (*remainsReply, error) {
+		return r.serveRemains(ctx, &remainsRequest{Names: *names})
+	})
 	passNews.Handle(c.Mux, directed(r, (*director).hear))
 	askReport.Handle(c.Mux, r.serveReport)
 	askHurry.Handle(c.Mux, directed(r, (*director).hurry))

@@ -60,6 +60,9 @@ func (c *console) listed(v *visit, id record.ID) (e catalog.Entry, err error) {
 	if !v.user.Sees(e.Snapshot.Host) {
 		e = catalog.Entry{}
 	}
+	if e.AtOthers() {
+		return e, rpc.Errorf(rpc.NotFound, "site %s does not list snapshot %s; use the console of %s", c.Catalog.Site, id.Short(), strings.Join(e.Sites, " or "))
+	}
 	if !e.Visible() {
 		return e, rpc.Errorf(rpc.NotFound, "site %s does not list snapshot %s", c.Catalog.Site, id.Short())
 	}

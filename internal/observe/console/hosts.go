@@ -83,9 +83,11 @@ type datasetPage struct {
 	Heads []catalog.Entry
 	Rows  []historyRow
 	// Away are the sites that are out of contact.
-	Away     []string
-	Largest  uint64
-	Failures []api.Failure
+	Away []string
+	// Elsewhere means that the site is none of the host's keepers.
+	Elsewhere bool
+	Largest   uint64
+	Failures  []api.Failure
 }
 
 func (c *console) dataset(v *visit) error {
@@ -100,6 +102,7 @@ func (c *console) dataset(v *visit) error {
 	var lines lanes
 	known := 0
 	c.Group.Look(func(r kv.Reader) {
+		p.Elsewhere = c.Catalog.Mesh.MustKeep(r, p.Host) != nil
 		p.Failures = failures.Book{Catalog: c.Catalog}.Standing(r, p.DatasetName)
 		for _, head := range c.Catalog.Snapshots.Heads(r, p.Host, p.Dataset) {
 			if len(c.Catalog.Snapshots.Siblings(r, &head)) > 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -43,6 +44,11 @@ func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Re
 		}
 		report, key := &Report{FailureRequest: *req, Time: clock.Now().UTC()}, ""
 		report.Cause, report.Message = known(req.Cause), api.FailureMessage(req.Message)
+		group.Look(func(r kv.Reader) {
+			if members.Fenced(r, req.Host) {
+				report.Message = api.FencedMessage
+			}
+		})
 		if heard != nil {
 			defer heard(ctx, *report)
 		}

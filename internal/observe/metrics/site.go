@@ -105,10 +105,11 @@ func (g gauges) storage(s *api.SiteStatus) {
 		}
 	}
 	for state, n := range map[string]int64{
-		"listed": s.Snapshots.Listed, "pending": s.Snapshots.Pending, "lost": s.Snapshots.Lost, "trashed": s.Snapshots.Trashed,
+		"listed": s.Snapshots.Listed, "pending": s.Snapshots.Pending, "lost": s.Snapshots.Lost, "trashed": s.Snapshots.Trashed, "elsewhere": s.Snapshots.Elsewhere,
 	} {
 		g.with("state", state).set("snapshots", "Snapshots that the site knows of.", float64(n))
 	}
+	g.set("misplaced_snapshots", "Snapshots that the site lists although it is outside their host's fence.", float64(s.Misplaced))
 	g.set("damaged_snapshots", "Snapshots that have lost data at this site.", float64(s.DamagedSnapshots))
 	if c := s.Collection; c != nil {
 		g.set("collection_last_timestamp_seconds", "When the site last collected garbage.", float64(c.Time.Unix()))

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 // bucketPatience is how far behind a site may be before that is a finding. A busy bucket always has a write on its way.
@@ -16,7 +18,8 @@ func (j *judge) bucket(b api.Bucket) api.DatasetReport {
 		Host: b.Host, Dataset: b.Name, Bucket: true, Time: b.Changed, LastBackup: b.Changed,
 		Files: uint64(b.Objects), Bytes: uint64(b.Bytes), Revoked: j.revoked(b.Host),
 	}
-	keepers, stuck, keepingUp := j.placed.Keepers(b.Host), false, 0
+	share := j.placed.Of(b.Host)
+	keepers, ruled, stuck, keepingUp := share.Keepers, len(share.Rules) > 0, false, 0
 	for _, site := range keepers {
 		away := slices.Contains(j.Away, site)
 		switch lag := b.Behind[site]; {
@@ -38,7 +41,10 @@ func (j *judge) bucket(b api.Bucket) api.DatasetReport {
 		api.Clash:         b.Clashes > 0,
 		api.Late:          !expected.Never && j.now.Sub(b.Changed).Abs() > expected.Within,
 		api.OneSite:       keepingUp == 1 && len(keepers) > 1,
-		api.MissingCopies: keepingUp > 1 && stuck,
+		api.MissingCopies: (keepingUp > 1 || keepingUp == 0 && ruled) && stuck,
+		api.TooFewKeepers: ruled && !share.Enough(),
+		api.Misplaced: j.Misplaced[catalog.DatasetName{Host: b.Host, Dataset: record.SealsDataset(b.Name)}] ||
+			j.Misplaced[catalog.DatasetName{Host: b.Host, Dataset: record.PointsDataset(b.Name)}],
 	}
 	row.Findings = slices.DeleteFunc(api.Findings(), func(f api.Finding) bool { return !holds[f] })
 	return row

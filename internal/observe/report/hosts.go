@@ -32,6 +32,8 @@ const (
 type Conditions struct {
 	// Away are out of contact or can't read their data, so their copies don't count. Full ones can take no more.
 	Away, Full []string
+	// Misplaced are the datasets of which a site has said that it lists a snapshot outside the fence.
+	Misplaced map[catalog.DatasetName]bool
 	// Unsaved is what each host's unfinished and freed backups have added.
 	Unsaved map[string]usage.Unlisted
 	Buckets []api.Bucket
@@ -93,6 +95,9 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 		row := j.dataset(d)
 		if found := central.findings(name, d); found != nil {
 			row.Findings = gravestFirst(append(row.Findings, found...))
+		}
+		if sites.Misplaced[name] {
+			row.Findings = gravestFirst(append(row.Findings, api.Misplaced))
 		}
 		row.TestRestore = f.tests.Values[name]
 		if row.TestRestore.Failed != nil && !row.Trashed {
@@ -196,7 +201,8 @@ func (j *judge) describe(e *catalog.Entry) api.DatasetReport {
 }
 
 func (j *judge) findings(e *catalog.Entry, row *api.DatasetReport) []api.Finding {
-	keepers := j.placed.Keepers(e.Snapshot.Host)
+	share := j.placed.Of(e.Snapshot.Host)
+	keepers := share.Keepers
 	stuck := func(site string) bool {
 		return !slices.Contains(e.Sites, site) &&
 			(slices.Contains(j.Away, site) || slices.Contains(j.Full, site) || j.elapsed-e.Arrived > copyPatience)
@@ -211,8 +217,10 @@ func (j *judge) findings(e *catalog.Entry, row *api.DatasetReport) []api.Finding
 		api.WrongBitmap:   e.Snapshot.Annotations[record.NoteUnlisted] != "",
 		api.Torn:          e.Snapshot.Changed > 0,
 		api.Partial:       e.Snapshot.Omitted > 0,
-		api.OneSite:       len(row.Sites) == 1 && len(keepers) > 1,
+		api.OneSite:       len(row.Sites) == 1 && (len(keepers) > 1 || len(share.Rules) > 0 && !share.Keeps(row.Sites[0])),
 		api.MissingCopies: len(row.Sites) > 1 && slices.ContainsFunc(keepers, stuck),
+		api.TooFewKeepers: len(share.Rules) > 0 && !share.Enough(),
+		api.Misplaced:     slices.ContainsFunc(e.Sites, func(site string) bool { return !share.Allows(site) }),
 	}
 	return slices.DeleteFunc(api.Findings(), func(f api.Finding) bool { return !holds[f] })
 }

@@ -90,7 +90,7 @@ func New(config Config) *Service {
 	failures.Book{Catalog: s.Catalog}.Serve(s.Group, s.Mux, func(r kv.Reader, host, dataset string) time.Duration {
 		return lateAfter(loadExpectations(r).of(host, dataset))
 	}, s.Failed)
-	askStatus.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (*api.SiteStatus, error) { return s.Status.Report(ctx), nil })
+	askStatus.Handle(s.Mux, s.statusForSite)
 	return s
 }
 
@@ -116,7 +116,11 @@ func (s *Service) surveySites(ctx context.Context) ([]api.SiteReport, Conditions
 	reading.Go(s.catchUp) // The answers take a round trip or more, and the hosts are judged next.
 	reports := s.askSites(ctx, sitePatience)
 	counted := s.counted(ctx, reports)
+	found.Misplaced = map[catalog.DatasetName]bool{}
 	for _, site := range reports {
+		for _, name := range cmp.Or(site.Status, new(api.SiteStatus)).MisplacedIn {
+			found.Misplaced[catalog.DatasetName{Host: name[0], Dataset: name[1]}] = true
+		}
 		switch {
 		case !counted[site.Name]:
 			found.Away = append(found.Away, site.Name)
@@ -129,6 +133,9 @@ func (s *Service) surveySites(ctx context.Context) ([]api.SiteReport, Conditions
 	}
 	return reports, found.Conditions
 }
+
+// Sites returns every member's own status, by name.
+func (s *Service) Sites(ctx context.Context) []api.SiteReport { return s.askSites(ctx, sitePatience) }
 
 // catchUp reads what the figures lack.
 func (s *Service) catchUp() {

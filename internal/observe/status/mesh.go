@@ -46,6 +46,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 			s.Sites = cat.Mesh.Addresses(r)
 			counts, short := cat.Snapshots.Counts(r), trash.Shortfall(r)
 			s.Snapshots = api.SnapshotCounts{Pending: counts.Pending - short.LostHere, Lost: short.Lost, TrashLost: short.TrashLost}
+			s.Snapshots.Elsewhere = counts.Elsewhere - (short.Lost - short.LostHere)
 			ofBuckets := cat.Buckets.Counts(r)
 			s.Snapshots.Listed, s.Snapshots.Trashed = counts.Visible-ofBuckets.Visible, counts.Trashed-ofBuckets.Trashed
 			if short.Lost > 0 {

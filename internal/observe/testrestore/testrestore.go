@@ -93,7 +93,9 @@ func (t *Tester) newest(r kv.Reader, name catalog.DatasetName) (catalog.Entry, b
 
 func (t *Tester) testNow(ctx context.Context, req *api.TestRestoreRequest) (*[]api.TestRestore, error) {
 	var datasets [][]catalog.Entry
+	var notKept error
 	t.Group.Look(func(r kv.Reader) {
+		notKept = t.Catalog.Mesh.MustKeep(r, req.Host)
 		for name := range t.Catalog.Datasets(r, catalog.DatasetName{Host: req.Host}) {
 			if name.Host != req.Host {
 				break
@@ -103,6 +105,9 @@ func (t *Tester) testNow(ctx context.Context, req *api.TestRestoreRequest) (*[]a
 			}
 		}
 	})
+	if notKept != nil {
+		return nil, notKept
+	}
 	if len(datasets) == 0 {
 		return nil, rpc.Errorf(rpc.NotFound, "site %s lists no such snapshot; `meshvault snapshots` shows what it has", t.Catalog.Site)
 	}

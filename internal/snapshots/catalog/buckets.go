@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
@@ -169,7 +170,7 @@ func (bk *Buckets) Awaits(r kv.Reader, host, bucket string, head record.ID) bool
 	if rebuild.IsReplaying(r) {
 		return true
 	}
-	rebuilding := table.LoadRebuild(r) != nil
+	rebuilding := table.LoadRebuild(r) != nil || members.EverRuled(r) // A new keeper is like a new site.
 	if bucket != "" {
 		listed, coming := bk.hasSeal(r, BucketName{host, bucket})
 		return listed || rebuilding && coming

@@ -142,3 +142,9 @@ func (n *Node) withProcess(f func(*proc.Process)) {
 		f(n.process)
 	}
 }
+
+// PID returns the number of the node's process, or zero if it has none.
+func (n *Node) PID() (pid int) {
+	n.withProcess(func(p *proc.Process) { pid = p.PID() })
+	return pid
+}

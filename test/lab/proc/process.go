@@ -236,3 +236,6 @@ func (p Place) Succeed(ctx context.Context, cmd *exec.Cmd) (Result, error) {
 	}
 	return r, r.Err()
 }
+
+// PID returns the process's number.
+func (p *Process) PID() int { return p.cmd.Process.Pid }

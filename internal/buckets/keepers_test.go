@@ -1,0 +1,78 @@
+package buckets_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+// giveTo sets a rule at s that makes another site, or s, the only keeper.
+func (s site) giveTo(keeper site) {
+	s.t.Helper()
+	rule := members.Rule{Name: members.DefaultRule, Sites: []string{keeper.Catalog.Site}, Copies: 1, Recent: 1}
+	s.must(s.Lead().Gossip.Assign(s.t.Context(), rule.Assignment()))
+}
+
+func (s site) entry(snapshot record.ID) (e catalog.Entry) {
+	s.Lead().Group.Look(func(r kv.Reader) { e, _ = s.Catalog.Snapshots.Lookup(r, snapshot) })
+	return e
+}
+
+func TestAFormerKeeperKeepsItsHeadUntilTheKeeperHasItsWrites(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, m := startTwo(t)
+		m.Cut(m.Sites[0], m.Sites[1])
+		release := a.holdSeals()
+		a.put("unsealed", []byte("1"))
+		a.giveTo(b)
+		if _, err := a.tryPut("late", nil); !errors.Is(err, s3err.AccessDenied) {
+			t.Fatalf("a former keeper answers a write with %v", err)
+		}
+		release()
+		time.Sleep(time.Minute)
+		if head := a.head(); head.Seal.IsZero() || !head.IsSealed() {
+			t.Fatalf("the head is %+v", head)
+		}
+		m.Heal()
+		b.await("unsealed", "1")
+		a.Eventually("the head to be given up", func() bool { return a.head().Seal.IsZero() })
+	})
+}
+
+func TestAKeeperThatReturnsToAnOldSealLosesNoneOfItsWrites(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, m := startTwo(t)
+		a.put("first", []byte("1"))
+		a.awaitSeal()
+		old := a.head().Seal
+		unpin, err := pin.Keep(t.Context(), a.Lead().Group, old)
+		a.must(err)
+		defer unpin()
+		meshtest.Ask(a.Site, api.Hold, api.IDs{IDs: []record.ID{old}})
+		a.put("second", []byte("2"))
+		a.awaitSeal()
+		last := a.head().Seal
+		a.giveTo(b)
+		a.Eventually("the last seal to be dropped", func() bool { return !a.entry(last).Listed() })
+
+		m.Cut(m.Sites[0], m.Sites[1])
+		a.giveTo(a)
+		a.Eventually("the old seal to be shown", func() bool { return a.head().Seal == old })
+		if _, err := a.tryPut("third", []byte("3")); !errors.Is(err, s3err.Rebuilding) {
+			t.Errorf("a write gets %v", err)
+		}
+		m.Heal()
+		a.await("second", "2")
+		a.put("third", []byte("3"))
+	})
+}

@@ -1,0 +1,49 @@
+package front
+
+import (
+	"context"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+)
+
+func (f *front) fenceOf(r kv.Reader, host string) api.Fence {
+	share := f.shares(r)(host)
+	return api.Fence{Fenced: share.Fenced, Only: share.Fence}
+}
+
+// mustBeInside refuses a backup at a site outside the host's fence. Hosts of every release go on to the next site after Retired.
+func (f *front) mustBeInside(host string) (err error) {
+	f.Group.Look(func(r kv.Reader) {
+		if fence := f.fenceOf(r, host); !fence.Allows(f.Catalog.Site) {
+			err = rpc.Errorf(rpc.Retired, "%s", fence.Outside(f.Catalog.Site, host))
+		}
+	})
+	return err
+}
+
+// tellFence returns what a host is to remember, or nil if this site may have lost a rule that the host has heard of.
+func (f *front) tellFence(r kv.Reader, host string, remembered record.Vector) *api.Fence {
+	if kv.Format(r) < 6 || !members.EverRuled(r) || !ledger.Vector(r).Covers(remembered) {
+		return nil
+	}
+	fence := f.fenceOf(r, host)
+	fence.Rules = members.RulePositions(r)
+	return &fence
+}
+
+func (f *front) askFence(ctx context.Context, req *api.FenceRequest) (*api.FenceResponse, error) {
+	host, err := ownHost(ctx, req.Host)
+	if err != nil {
+		return nil, err
+	}
+	resp := &api.FenceResponse{}
+	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
+		resp.Fence, resp.Sites = f.tellFence(r, host, req.Rules), f.Catalog.Mesh.Addresses(r)
+		return nil
+	})
+}
