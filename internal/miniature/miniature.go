@@ -16,11 +16,13 @@ const (
 	FrameSize, trailerEntrySize = 35, 35
 	// PackChunks is how many real chunks fill a pack.
 	PackChunks = 225
-	// SegmentChunks is how many real chunks fill a segment between sites. It is 16 to 64, by how well they compress.
-	SegmentChunks = 32
 	// RealChunkSize is what a real chunk takes in a pack.
 	RealChunkSize = 16 << 20 / PackChunks
 )
+
+// SegmentChunks is how many real chunks fill a segment between sites. It is 16 to 64, by how well they compress.
+// A link carries 256 segments at a time, so a night of 50 million chunks needs larger ones to pass in minutes.
+var SegmentChunks = 32
 
 // day is zero in a real store.
 var day time.Duration
@@ -42,8 +44,8 @@ func Shorten(d time.Duration) time.Duration {
 // StandsForLarge reports whether a chunk of that size is to be treated as a large one that does not compress.
 func StandsForLarge(size int) bool { return size == ChunkSize && Enabled() }
 
-// Overfull reports whether so many chunks would be too many for a pack, were they real.
-func Overfull(chunks int) bool { return Enabled() && chunks > PackChunks }
+// Overfull reports whether so many chunks would be too many for a pack, were they real. A pack takes at least one segment.
+func Overfull(chunks int) bool { return Enabled() && chunks > max(PackChunks, SegmentChunks) }
 
 // FillsSegment reports whether so many chunks would fill a segment, were they real.
 func FillsSegment(chunks int) bool { return Enabled() && chunks >= SegmentChunks }

@@ -74,7 +74,7 @@ func (m *mesh) fill(ctx context.Context) error {
 	}
 	m.Keep, m.Still.End = m.Nights, m.Nights
 	for _, h := range slices.Concat(m.hosts[:]...) {
-		h.folders[0].Still, h.folders[1].Still = m.Still, m.Still
+		h.folders[0].Still.End, h.folders[1].Still.End = m.Nights, m.Nights
 	}
 	if err := errors.Join(m.settle(ctx), m.setPolicy(ctx)); err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -26,6 +27,9 @@ import (
 
 // dayVariable makes this program stand in for meshvault, in a miniature store whose days last as long as it says.
 const dayVariable = "MESHVAULT_SCALE_DAY"
+
+// segmentVariable, if it is set, is how many chunks fill a segment between that store's sites.
+const segmentVariable = "MESHVAULT_SCALE_SEGMENT"
 
 // resignSignal asks a node to pass on the leadership.
 const resignSignal = syscall.SIGWINCH
@@ -45,6 +49,9 @@ func main() {
 func standIn() {
 	if day, err := time.ParseDuration(os.Getenv(dayVariable)); err == nil {
 		miniature.Enable(day)
+		if chunks, err := strconv.Atoi(os.Getenv(segmentVariable)); err == nil {
+			miniature.SegmentChunks = chunks
+		}
 		signal.Notify(miniature.Resignations, resignSignal)
 		os.Exit(cli.Main())
 	}
