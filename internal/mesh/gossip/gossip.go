@@ -60,6 +60,7 @@ type Gossip struct {
 
 	// backlogTurn is held by the batch of a backlog that this node is committing.
 	backlogTurn *semaphore.Weighted
+	trailers    trailers
 
 	config   Config
 	commands commands

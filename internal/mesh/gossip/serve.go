@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 var exchangeMethod = rpc.Method[Request, Reply]{Path: "/gossip/v1", Allow: rpc.MeshNodes, MaxBytes: 8 << 20}
@@ -65,7 +66,7 @@ func (g *Gossip) takeInTime(ctx context.Context, batch ledger.Batch) (*Reply, er
 	patience := replyTimeout*4/5 + time.Duration(sizeOf(batch.Steps))*time.Second/slowRate
 	timed, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	reply, err := g.take(timed, batch)
+	reply, err := g.take(timed, rpc.Caller(ctx).Site, batch)
 	if err != nil && timed.Err() != nil && g.config.Group.Blocked() == "" { // Otherwise another node may do better.
 		return &Reply{}, nil
 	}
@@ -73,15 +74,30 @@ func (g *Gossip) takeInTime(ctx context.Context, batch ledger.Batch) (*Reply, er
 }
 
 // take proposes each part of a batch as soon as the site holds what it depends on.
-func (g *Gossip) take(ctx context.Context, batch ledger.Batch) (*Reply, error) {
+func (g *Gossip) take(ctx context.Context, from string, batch ledger.Batch) (*Reply, error) {
 	intake := NewIntake(g.config.Catalog.Mesh, batch)
 	if len(batch.Steps) > 0 && g.staysPaused(ctx) {
 		return intake.Reply(), nil
 	}
-	receive := g.receiveBacklog
 	if workOf(batch.Steps) <= freshBytes {
-		receive = g.receiveFresh
+		return g.takeWith(ctx, intake, g.receiveFresh)
 	}
+	intake.trails = func() bool { return g.trailers.has(from) }
+	yields := true
+	reply, err := g.takeWith(ctx, intake, func(ctx context.Context, intake *Intake) (string, error) {
+		if yields && intake.trails() {
+			wait.Sleep(ctx, headStart)
+		}
+		yields = false
+		return g.receiveBacklog(ctx, intake)
+	})
+	if err == nil && reply.Taken {
+		g.trailers.note(from, reply.Redundant)
+	}
+	return reply, err
+}
+
+func (g *Gossip) takeWith(ctx context.Context, intake *Intake, receive func(context.Context, *Intake) (string, error)) (*Reply, error) {
 	patience, giveUp := time.NewTimer(grace), time.NewTimer(maxGrace)
 	defer patience.Stop()
 	defer giveUp.Stop()
@@ -208,11 +224,13 @@ type Intake struct {
 	// offered is the length of the whole batch, and verified says that its signatures were checked while it waited.
 	offered  int
 	verified bool
+	// trails reports whether the batch will probably prove to be redundant.
+	trails func() bool
 }
 
 // NewIntake starts on a batch.
 func NewIntake(mesh members.Mesh, batch ledger.Batch) *Intake {
-	return &Intake{mesh: mesh, rest: batch, fresh: map[string]bool{}, offered: len(batch.Steps)}
+	return &Intake{mesh: mesh, rest: batch, fresh: map[string]bool{}, offered: len(batch.Steps), trails: func() bool { return false }}
 }
 
 // verifyAhead is how few records a batch must wait for to have its signatures checked meanwhile. One that
@@ -224,7 +242,7 @@ func (in *Intake) Ready(r kv.Reader) bool {
 	if in.misdirected = ledger.Now(r).Log != in.rest.To; !in.Blocked() {
 		return false
 	}
-	if in.short = ledger.Short(r, in.rest.Steps[0].After); in.short > 0 && in.short <= verifyAhead && !in.verified {
+	if in.short = ledger.Short(r, in.rest.Steps[0].After); in.short > 0 && in.short <= verifyAhead && !in.verified && !in.trails() {
 		ledger.Verify(members.KeyOf, r, in.rest.Steps)
 		in.verified = true
 	}
