@@ -2,7 +2,11 @@ package consensus
 
 import (
 	"bytes"
+	"context"
 	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
@@ -10,9 +14,9 @@ import (
 // A row that is not in memory takes longer to read than the rules take to change it. So a large entry has its rows read ahead, on another core.
 
 // Ahead is for kv.Ahead.
-func (t tx) Ahead(read func(kv.Getter)) {
+func (t tx) Ahead(read func(kv.Scout)) {
 	t.ahead.Go(func() {
-		rows := &scout{hot: t.hot, at: t.before, stored: seeker{from: t.disk.db}}
+		rows := &scout{hot: t.hot, at: t.before, empty: t.empty, stored: seeker{from: t.disk.db}}
 		defer rows.stored.close()
 		defer func() { _ = recover() }() // A row that does not decode stops the applier itself, with the entry's position.
 		read(rows)
@@ -24,6 +28,7 @@ type scout struct {
 	hot    *hotRows
 	at     Position
 	stored seeker
+	empty  *sync.Map
 }
 
 // Get calls a row absent if it can't be read. The tx meets that error itself, if it needs the row.
@@ -38,4 +43,21 @@ func (s *scout) Get(key []byte) ([]byte, bool) {
 		s.hot.put(string(key), row)
 	}
 	return row.value, row.exists
+}
+
+// Probe notes a range in which the state has no row. The tx then scans only its own writes there.
+func (s *scout) Probe(lo, hi []byte) {
+	for range s.stored.Scan(s.hot.floorAt(lo, s.at).above(lo), hi) {
+		return
+	}
+	if len(hi) > 0 {
+		s.empty.Store(bounds{string(lo), string(hi)}, true)
+	}
+}
+
+// batchOnly reads a batch without the state under it.
+type batchOnly struct{ *pebble.Batch }
+
+func (b batchOnly) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
+	return b.NewBatchOnlyIter(context.Background(), o)
 }

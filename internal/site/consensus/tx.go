@@ -26,10 +26,11 @@ type tx struct {
 	// the last writes of the keys in unscanned, where they are filed by their first scanGroup bytes.
 	scanned   *pebble.Batch
 	unscanned map[string][]string
-	// stored reads the state, and overlaid reads scanned.
-	stored, overlaid *seeker
-	// ahead has the goroutines that read ahead.
+	// stored reads the state, overlaid reads scanned, and own reads only the writes in that.
+	stored, overlaid, own *seeker
+	// ahead has the goroutines that read ahead, and empty the bounds between which they have found no row.
 	ahead *sync.WaitGroup
+	empty *sync.Map
 }
 
 // scanGroup is how many bytes of a key name its owner and its table.
@@ -40,7 +41,7 @@ func (d *disk) begin(before Position) tx {
 	return tx{
 		disk: d, hot: &d.hot, before: before, written: map[string]hotRow{}, touched: touchedTables{map[string]bool{}, map[bounds]bool{}},
 		least: map[string]string{}, scanned: scanned, unscanned: map[string][]string{}, stored: &seeker{from: d.db}, overlaid: &seeker{from: scanned},
-		ahead: new(sync.WaitGroup),
+		own: &seeker{from: batchOnly{scanned}}, ahead: new(sync.WaitGroup), empty: new(sync.Map),
 	}
 }
 
@@ -112,6 +113,9 @@ func (t tx) showWrites(lo, hi []byte) *seeker {
 			delete(t.unscanned, group)
 		}
 	}
+	if _, empty := t.empty.Load(bounds{string(lo), string(hi)}); empty {
+		return t.own
+	}
 	return t.overlaid
 }
 
@@ -136,6 +140,7 @@ func (t tx) endReads() {
 	t.ahead.Wait()
 	t.stored.close()
 	t.overlaid.close()
+	t.own.close()
 }
 
 // commit makes the writes the state at a position.

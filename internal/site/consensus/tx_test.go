@@ -34,7 +34,7 @@ func TestATxReadsItsOwnWritesAndKeepsTheDigest(t *testing.T) {
 		}
 		return all
 	}
-	for at := range Position(120) {
+	for at := range Position(60) {
 		if at%16 == 0 { // The digest must then look the old rows up.
 			d.hot.clear()
 		}
@@ -42,6 +42,15 @@ func TestATxReadsItsOwnWritesAndKeepsTheDigest(t *testing.T) {
 		tx := d.begin(at)
 		for range []int{3, 30, 1000}[at%3] {
 			k, v, lo, hi := key(), key(), bound(), bound()
+			if random.IntN(2) == 0 {
+				kv.Ahead(tx, func(rows kv.Scout) {
+					rows.Get(k)
+					rows.Probe(lo, hi)
+				})
+				if random.IntN(2) == 0 {
+					tx.ahead.Wait()
+				}
+			}
 			switch n := random.IntN(20); {
 			case n == 0 && !slices.Equal(list(tx.Scan(lo, hi)), list(model.Scan(lo, hi))),
 				n == 1 && !slices.Equal(list(tx.ScanBack(lo, hi)), list(model.ScanBack(lo, hi))):

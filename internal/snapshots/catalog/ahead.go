@@ -25,22 +25,26 @@ func readRecordsAhead(tx kv.Tx, steps []ledger.Step) {
 	if size < fewBytes {
 		return
 	}
-	kv.Ahead(tx, func(rows kv.Getter) {
-		for _, signed := range records {
-			if r, err := signed.Decode(); err == nil {
-				fetchFor(rows, &r.Body)
+	// One goroutine alone would be little quicker than the rules.
+	for some := range slices.Chunk(records, (len(records)+1)/2) {
+		kv.Ahead(tx, func(rows kv.Scout) {
+			for _, signed := range some {
+				if r, err := signed.Decode(); err == nil {
+					fetchFor(rows, &r.Body)
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
-func fetchFor(rows kv.Getter, b *record.Body) {
+func fetchFor(rows kv.Scout, b *record.Body) {
 	if b.Commit != nil {
 		if s, err := record.DecodeSnapshot(b.Commit); err == nil {
 			id := s.ID()
 			fetchRows(rows, table.Snapshots, id)
 			fetchRows(rows, table.Snapshots, s.Parents...)
 			fetchRows(rows, table.Verdicts, id)
+			rows.Probe(laterRows(&s, id))
 		}
 	}
 	fetchRows(rows, table.Snapshots, b.Listed...)
@@ -58,12 +62,12 @@ func fetchFor(rows kv.Getter, b *record.Body) {
 func readLivesAhead(r kv.Reader, lives []record.Dot) {
 	if len(lives) >= fewItems {
 		lives = slices.Clone(lives)
-		kv.Ahead(r, func(rows kv.Getter) { fetchLives(rows, lives) })
+		kv.Ahead(r, func(rows kv.Scout) { fetchLives(rows, lives) })
 	}
 }
 
 // fetchLives also reads what freeing a snapshot changes, if one more release may do that.
-func fetchLives(rows kv.Getter, lives []record.Dot) {
+func fetchLives(rows kv.Scout, lives []record.Dot) {
 	for _, born := range lives {
 		id, value := fetchLife(rows, born)
 		if value == nil {
@@ -79,7 +83,7 @@ func fetchLives(rows kv.Getter, lives []record.Dot) {
 }
 
 // fetchLife returns the ID and the row of a life's snapshot.
-func fetchLife(rows kv.Getter, born record.Dot) (id record.ID, value []byte) {
+func fetchLife(rows kv.Scout, born record.Dot) (id record.ID, value []byte) {
 	if found, exists := rows.Get(table.LifeIndex.Key().Dot(born)); exists {
 		id = record.ID(found)
 		value, _ = rows.Get(table.Snapshots.Key().ID(id))
@@ -87,7 +91,7 @@ func fetchLife(rows kv.Getter, born record.Dot) (id record.ID, value []byte) {
 	return id, value
 }
 
-func fetchRows(rows kv.Getter, t table.Table, ids ...record.ID) {
+func fetchRows(rows kv.Scout, t table.Table, ids ...record.ID) {
 	for _, id := range ids {
 		rows.Get(t.Key().ID(id))
 	}

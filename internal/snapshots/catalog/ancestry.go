@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
@@ -86,12 +87,16 @@ func (u *update) adopt(s *stored) {
 	if len(s.Lives) > 1 || s.snapshot.Imported || u.old.SkipEarlierChildren {
 		return
 	}
-	dataset := table.DatasetIndex.Key().Name(s.snapshot.Host).Name(s.snapshot.Dataset)
-	for _, later := range table.Take(dataset.AllAfter(u.tx, place(table.DatasetIndex, &s.snapshot, s.id)), -1) {
+	for _, later := range table.Take(u.tx.Scan(laterRows(&s.snapshot, s.id)), -1) {
 		id := table.LastID(later.Key)
 		value, _ := u.tx.Get(table.Snapshots.Key().ID(id))
 		if bytes.Contains(value, s.id[:]) && slices.Contains(decodeStored(id, value).snapshot.Parents, s.id) { // Few need decoding.
 			u.change(id, func(child *stored) { u.link(child, []record.ID{s.id}) })
 		}
 	}
+}
+
+// laterRows returns the bounds of the rows of table.DatasetIndex that follow a snapshot's in its dataset.
+func laterRows(s *record.Snapshot, id record.ID) (lo, hi []byte) {
+	return table.After(place(table.DatasetIndex, s, id)), kv.PrefixEnd(table.DatasetIndex.Key().Name(s.Host).Name(s.Dataset))
 }
