@@ -266,7 +266,7 @@ func (s *Scheduler) pastItsShare(now time.Time, seg *Segment, l *Link) bool {
 	return seg.Exact && l.arrival(now, 0) > max(l.roundTrip()*3/2+l.overhead, s.Drain()/2)
 }
 
-// Recall returns segments whose snapshots no longer need them, those for which their link is overbooked, and those that another link would now bring
+// Recall returns segments whose snapshots no longer need them, and those that another link would now bring
 // far sooner, as when theirs has slowed. The caller should end their fetches. Of the latter it takes one of
 // each link at a time, the one that was asked for last, which has cost nothing yet.
 func (s *Scheduler) Recall(now time.Time) (late []*Segment) {
@@ -277,8 +277,6 @@ func (s *Scheduler) Recall(now time.Time) (late []*Segment) {
 			switch t := seg.Transfer; {
 			case f.recalled:
 			case t.stage == gone && t.errand == nil:
-				f.recalled, late = true, append(late, seg)
-			case l.overbooked(ahead - int64(f.size)):
 				f.recalled, late = true, append(late, seg)
 			case ahead < 0 || f.probe && now.Sub(f.at) <= probeTime:
 			case farSooner(now, seg, l, ahead, int64(f.size), (*Link).shown):

@@ -17,8 +17,6 @@ const (
 	// That time varies much from one segment to the next. So a link also asks ahead for a part
 	// in slackShare of the site's queue, which delays nothing by much, and for at most mostSlack.
 	slackShare, mostSlack = 30, 2 << 20
-	// overbookedWindows is more than a link is ever given at a steady rate.
-	overbookedWindows = 2
 	// minWindow keeps a few small segments moving on the slowest link.
 	minWindow = 128 << 10
 	// leastTimed is enough packets for their crossing to tell of a link's rate.
@@ -248,12 +246,6 @@ func (l *Link) unsent(now time.Time) int64 {
 func (l *Link) jammed(now time.Time, slack int64) bool {
 	return len(l.flying) > 1 && l.flying[0].Exact && now.Sub(l.flying[0].flight.at) > 2*l.roundTrip()+l.overhead &&
 		TimeFor(l.unsent(now)-slack, l.ceiling(now)) > 2*l.span()
-}
-
-// overbooked reports whether a segment that waits behind so many bytes was asked for at a rate that the link has lost, and has not left its
-// sender. Asked for in its turn, it may come smaller or by another link. TCP may have sent a round trip at the best rate before it knew.
-func (l *Link) overbooked(ahead int64) bool {
-	return l.best > overbookedWindows*l.speed() && ahead > int64(l.best*l.trip.Seconds()) && ahead > overbookedWindows*l.window()+mostSlack
 }
 
 func (l *Link) usable(now time.Time) bool { return l.reachable && !now.Before(l.restUntil) }
