@@ -20,15 +20,15 @@ import (
 
 type nightCommand struct {
 	*options
-	night        night.Options
-	tools        []string
-	sites, nodes int
-	lossPercent  float64
-	rateFactor   float64
-	delayFactor  float64
-	congestion   string
-	hostWork     string
-	length       time.Duration
+	night              night.Options
+	tools              []string
+	sites, nodes       int
+	lossPercent, queue float64
+	rateFactor         float64
+	delayFactor        float64
+	congestion         string
+	hostWork           string
+	length             time.Duration
 }
 
 func newNight(o *options) *cobra.Command {
@@ -70,6 +70,7 @@ func newNight(o *options) *cobra.Command {
 	f.DurationVar(&n.Idle, "idle", 2*time.Second, "quiet time before a measured night")
 	f.DurationVar(&n.Timeout, "timeout", 10*time.Minute, "give up on a night, or on its restores, after this long")
 	f.StringVar(&n.Verify, "verify", "all", "restore each host at all sites or at one other site, or only a sample of the snapshots, or none: all, one, sample, none")
+	f.Float64Var(&c.queue, "queue", 1, "the `round trips` that a link's queue holds")
 	f.Float64Var(&c.lossPercent, "loss", 0.01, "`percent` of packets lost")
 	f.Float64Var(&c.rateFactor, "rate", 1, "multiply every link's rate by this `factor`")
 	f.Float64Var(&c.delayFactor, "delay", 1, "multiply every link's round trip by this `factor`")
@@ -106,7 +107,7 @@ func (c *nightCommand) run(ctx context.Context) error {
 	}
 	c.night.Workload.Seed = c.seed
 	c.night.Links = links.Standard(c.sites).With(func(_, _ int, s *links.Shape) {
-		s.Mbit, s.Loss = s.Mbit*c.rateFactor, c.lossPercent/100
+		s.Mbit, s.Loss, s.Queue = s.Mbit*c.rateFactor, c.lossPercent/100, c.queue
 		s.RoundTrip = time.Duration(float64(s.RoundTrip) * c.delayFactor)
 	})
 	if c.length != 0 {

@@ -12,8 +12,9 @@ const MTU = 1500
 type Shape struct {
 	Mbit float64 // rate, counted over whole IP packets
 	// RoundTrip is the link's round trip when both directions have this shape.
-	// Packets are delayed by half of it, and the queue holds all of it.
+	// Packets are delayed by half of it.
 	RoundTrip time.Duration
+	Queue     float64 // the round trips that the queue holds, or one if this is zero
 	Loss      float64 // chance that a packet is lost: 0.01 is 1%
 	Cut       bool    // nothing arrives, not even what is already on its way
 }
@@ -25,6 +26,8 @@ func (s Shape) check() error {
 	if !(s.Mbit >= 0.01 && s.Mbit <= 1e5) || s.RoundTrip < 0 || s.RoundTrip > time.Minute || !(s.Loss >= 0 && s.Loss <= 1) {
 		return fmt.Errorf("a link needs 0.01 to 100,000 Mbit/s, a round trip of at most a minute and a loss of 0 to 100%%, not %g Mbit/s, %v and %g%%",
 			s.Mbit, s.RoundTrip, s.Loss*100)
+	} else if !(s.Queue >= 0 && s.Queue <= 100) {
+		return fmt.Errorf("a link's queue holds at most 100 round trips, not %g", s.Queue)
 	}
 	return nil
 }

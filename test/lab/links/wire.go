@@ -1,6 +1,7 @@
 package links
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 )
@@ -35,7 +36,7 @@ func (w *wire) send(now time.Duration, t train, b *buffer) {
 	start := max(now, w.idleAt)
 	sentAt := func(packets int) time.Duration { return start + time.Duration(float64(t.wireBytes(packets))*perByte) }
 
-	queue := max(w.shape.RoundTrip, time.Duration(minQueue*perByte))
+	queue := max(time.Duration(cmp.Or(w.shape.Queue, 1)*float64(w.shape.RoundTrip)), time.Duration(minQueue*perByte))
 	accepted := total
 	for accepted > 0 && sentAt(accepted)-now > queue {
 		accepted--
