@@ -38,8 +38,6 @@ const (
 	lossShare, leastQueue = 500, 6 * time.Millisecond
 	// The aim is then a part in depthShare of the buffer, and the limit rises by only shallowGain a step, or it would overflow again.
 	depthShare, shallowGain = 3, 0.004
-	// Such a buffer's queue is too short to steer by, so the limit is also cut by overflowGain in each step while it overflows.
-	overflowGain = 0.03
 )
 
 // reading is the state of the link when a probe came back.
@@ -97,8 +95,6 @@ func (y *yielder) update(now reading, roundTrip time.Duration) float64 {
 	case y.level == 0:
 	case rate < unusedShare*y.level && longest(y.recent) < target:
 		y.level, y.peak, y.depth = 0, max(rate, y.peak/2), 0
-	case y.depth > 0 && overflows(y.recent) && longest(y.recent) > y.depth*2/3:
-		y.level *= 1 - overflowGain*steps
 	case longest(y.recent) < target/2:
 		y.level *= 1 + gain*steps
 	default:
