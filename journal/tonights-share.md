@@ -60,9 +60,27 @@ Two sites with `exports`, one run each. The backlogs ran before the last change 
 | Eight flows beside a backlog of six nights | 76%, 71% | 73% |
 | Beside twelve nights of `archives`, whose newest need all of them | 68% | Not run |
 
+## A short queue
+
+A trace at 40 Mbit/s, with a queue of 20 ms, showed that the pauses do come, and find the link's rate to within 5 to 50%. But the limit is never below the backlog's, and that did not fall.
+It steers by the queue's excess over its aim, as a share of a step. In such a buffer that is at most a tenth, and CUBIC flows leave the buffer empty for much of the time.
+
+So I also cut the limit by 3% a step while the buffer overflowed. That is the commit "Cut a yielding sender's limit while a shallow queue overflows". In the trace the limit then reached half, after a minute.
+These are `night --workload bulk --scale 0.4 --sites 2 --nodes 3 --rate 0.04 --earlier 0`, with both builds running at once on ten cores of a machine at a load of about 200. Each is one run.
+
+| | Without the cut | With it |
+|---|---|---|
+| `--queue 0.25 --cubic 8` on the seed that I tuned on, in turn, with a first version of the cut: the flows' share | 19% | 31% |
+| The same on a new seed, at half the rate | 41% | 40% |
+| The same on another, with twice the data | 30% | 32% |
+| `--queue 0.25` alone; with 1% loss | 63 s; 64 s | 66 s; 67 s |
+| `--cubic 8` with the standard queue | **36%** | **33%** |
+
+**The gain did not repeat, and the night alone was 4% longer,** so I took it back. The last row is a miss of the 45% that the runs above met. Those nights last 90 s, and the sender takes about 15 s to find the half and may then use up 8 s of credit. That probably explains it, but I ran no longer night.
+
 ## What is left
 
-- **The limit fails where the router's queue is short.** The last two builds left the flows 18% and 15% there, which is no better than none. Probably the pauses begin too seldom, or the sender takes the queue for its own. I did not trace it.
+- **The limit holds poorly where the router's queue is short.** The flows kept 15 to 41% there.
 - Beside 32 flows BBR wins only 31%. More connections would claim the rest.
 - The limit needs the kernel's count of unsent bytes, and one connection. Without Linux there is none.
 - Nothing was run above 50 Mbit/s with the limit, or for longer than a few minutes.
