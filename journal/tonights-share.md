@@ -65,7 +65,7 @@ Two sites with `exports`, one run each. The backlogs ran before the last change 
 A trace at 40 Mbit/s, with a queue of 20 ms, showed that the pauses do come, and find the link's rate to within 5 to 50%. But the limit is never below the backlog's, and that did not fall.
 It steers by the queue's excess over its aim, as a share of a step. In such a buffer that is at most a tenth, and CUBIC flows leave the buffer empty for much of the time.
 
-So I also cut the limit by 3% a step while the buffer overflowed. That is the commit "Cut a yielding sender's limit while a shallow queue overflows". In the trace the limit then reached half, after a minute.
+So I also cut the limit by 3% a step while the buffer overflowed. That is the commit a5acfc4f. In the trace the limit then reached half, after a minute.
 These are `night --workload bulk --scale 0.4 --sites 2 --nodes 3 --rate 0.04 --earlier 0`, with both builds running at once on ten cores of a machine at a load of about 200. Each is one run.
 
 | | Without the cut | With it |
