@@ -32,7 +32,6 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -91,12 +90,6 @@ type Collector struct {
 	reached func(context.Context, step)
 }
 
-// asking passes an operator's request on to each leader in turn.
-type asking struct {
-	// Since is when the operator began to wait, or zero.
-	Since time.Time `cbor:",omitzero"`
-}
-
 var askCollect = rpc.Method[asking, api.Collection]{Path: "/collect/run", Allow: rpc.SiteNodes}
 
 // New serves operators and the site's other nodes on cfg.Mux.
@@ -104,11 +97,11 @@ func New(chunks *store.Store, cfg Config) *Collector {
 	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), queuePage: queuePage, sweepPacer: pace.NewPacer(chunks.Activity.Busy)}
 	api.Collect.Handle(c.Mux, func(ctx context.Context, _ *rpc.Empty) (*api.Collection, error) {
-		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, &asking{clock.Now()})
+		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, newAsking())
 	})
 	consensus.ServeAtLeader(c.Group, askCollect, func(ctx context.Context, req *asking) (*api.Collection, error) {
 		if t := c.term.Load(); t != nil && t.ctx.Err() == nil {
-			return t.collectNow(ctx, cmp.Or(req.Since, clock.Now()))
+			return t.collectNow(ctx, req)
 		}
 		return nil, consensus.ErrNotLeading
 	})

@@ -28,6 +28,7 @@ type term struct {
 
 // request is from an operator who waits.
 type request struct {
+	id    uint64
 	since time.Time
 	done  chan<- outcome
 }
@@ -138,13 +139,13 @@ func (t *term) waiting() (all []request) {
 }
 
 // collectNow waits for a collection that begins after the call. If the caller leaves, it goes on.
-func (t *term) collectNow(ctx context.Context, since time.Time) (*api.Collection, error) {
+func (t *term) collectNow(ctx context.Context, req *asking) (*api.Collection, error) {
 	t.operators.Add(1)
 	defer t.operators.Add(-1)
 	done := make(chan outcome, 1)
 	for requests := t.requests; ; {
 		select {
-		case requests <- request{since, done}:
+		case requests <- request{req.ID, req.began(), done}:
 			requests = nil
 		case o := <-done:
 			return &o.report, o.err

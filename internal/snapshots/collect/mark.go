@@ -57,12 +57,16 @@ func newMarker(k *coordinator, w *stopwatch) *marker {
 
 // resumeMarks goes on with the marks of an unfinished collection, or else begins anew.
 // It begins anew too if those marks would have much garbage copied, or with exact any. With exact it takes every step again.
-func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool) (*marker, error) {
+// Marks that an earlier leader began for the same requests are exact enough.
+func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool, asked []uint64) (*marker, error) {
 	if k := c.takeOver(ctx); k != nil {
 		m := newMarker(k, w)
 		earlier, err := send(ctx, k, k.active()[0], doRecall, rpc.Empty{})
 		if err != nil {
 			return nil, err
+		}
+		if len(asked) > 0 && !slices.ContainsFunc(asked, func(id uint64) bool { return id == 0 || !slices.Contains(earlier.Asked, id) }) {
+			exact = false
 		}
 		if exact {
 			earlier.Halt = halt{}
@@ -82,7 +86,11 @@ func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool) (
 		}
 	}
 	k, err := c.openSessions(ctx)
-	return newMarker(k, w), err
+	m := newMarker(k, w)
+	if err == nil && len(asked) > 0 {
+		err = m.tellAll(ctx, progress{Asked: asked})
+	}
+	return m, err
 }
 
 // mark marks each snapshot that the catalog holds, as of one position that is

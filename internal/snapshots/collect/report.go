@@ -23,7 +23,7 @@ const mostShown = 100
 // collect runs a collection and records its outcome. It is automatic unless operators wait.
 func (t *term) collect(ctx context.Context, plan *schedule, waiting []request) outcome {
 	began, watch, asked := time.Now(), t.newStopwatch(waiting), len(waiting) > 0
-	left, err := t.findGarbage(ctx, plan, watch, asked)
+	left, err := t.findGarbage(ctx, plan, watch, waiting)
 	report := t.marked
 	t.markEnded = time.Now()
 	if err == nil {
@@ -51,7 +51,12 @@ func (t *term) collect(ctx context.Context, plan *schedule, waiting []request) o
 
 // findGarbage fills the queue, and describes that in t.marked. It protects what interrupted work has
 // stored, unless an operator has asked, the site is full, or it waits for the room of a freed snapshot.
-func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch, asked bool) (left leftover, err error) {
+func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch, waiting []request) (left leftover, err error) {
+	var requests []uint64
+	for _, r := range waiting {
+		requests = append(requests, r.id)
+	}
+	asked := len(requests) > 0
 	left, t.marked = unfinishedMark, api.Collection{WaitingFor: []string{}}
 	var held []api.Holdback
 	released := false // That and the wait for pins can take seconds, so a further attempt does without.
@@ -72,7 +77,7 @@ func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch
 		if err := t.mayFree(); err != nil {
 			return err
 		}
-		m, err := t.resumeMarks(ctx, watch, exact)
+		m, err := t.resumeMarks(ctx, watch, exact, requests)
 		if err != nil {
 			return err
 		}

@@ -53,6 +53,8 @@ type progress struct {
 	Held  map[string]uint64
 	Trash uint64
 	Halt  halt
+	// Asked has the IDs of the operators' requests that came before these marks began, and before the release ahead of them.
+	Asked []uint64 `cbor:",omitzero"`
 }
 
 // halt is where a mark waits for manifests. When it goes on, it does not wait for the snapshots
@@ -76,7 +78,7 @@ func (p *progress) add(more *progress) {
 	for site, bytes := range more.Held {
 		p.Held[site] += bytes
 	}
-	p.Trash += more.Trash
+	p.Trash, p.Asked = p.Trash+more.Trash, append(p.Asked, more.Asked...)
 	if more.Halt.Began > p.Halt.Began {
 		p.Halt = more.Halt
 	}
@@ -179,7 +181,7 @@ func (t *task) recall(context.Context, rpc.Empty) (*progress, error) {
 	t.sessions.mu.Lock()
 	defer t.sessions.mu.Unlock()
 	p := t.session.progress
-	return &progress{maps.Clone(p.Snapshots), maps.Clone(p.Held), p.Trash, p.Halt}, nil
+	return &progress{maps.Clone(p.Snapshots), maps.Clone(p.Held), p.Trash, p.Halt, slices.Clone(p.Asked)}, nil
 }
 
 func newToken() uint64 { return rand.Uint64() | 1 }

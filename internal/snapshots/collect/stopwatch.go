@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/meshvault/meshvault/internal/clock"
 )
 
 // stopwatch adds up how long a collection spends on each step, over all its attempts.
@@ -28,7 +26,7 @@ type stopwatch struct {
 func (c *Collector) newStopwatch(waiting []request) *stopwatch {
 	w := &stopwatch{reached: c.reached, ended: func(s step, began time.Time) { c.finishes.report(c.Log, s, began) }}
 	for i, r := range waiting {
-		waited := max(clock.Now().Sub(r.since), 0)
+		waited := time.Since(r.since)
 		if w.waited = max(w.waited, waited); i == 0 || waited < w.lastWaited {
 			w.lastWaited = waited
 		}

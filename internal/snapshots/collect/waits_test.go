@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -70,6 +71,39 @@ func TestABackupThatNeedsNoneOfTheGarbageIsWaitedForOnce(t *testing.T) {
 		meshtest.Must(t, err)
 		if took := <-s.gcAside(); took >= 2*timing.Patience || s.stored(garbage) > 0 {
 			t.Errorf("after %v, %d chunks of garbage are left", took, s.stored(garbage))
+		}
+	})
+}
+
+func TestAnOperatorsWaitDoesNotDependOnTheNodesClocks(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		sent := newAsking()
+		sent.Since = sent.Since.Add(3 * time.Hour)
+		time.Sleep(time.Minute)
+		got := kv.Decode[asking](kv.Encode(sent))
+		if waited := time.Since(got.began()); waited != time.Minute {
+			t.Errorf("the leader counts a wait of %v", waited)
+		}
+	})
+}
+
+// On a busy site some snapshot has always been freed since the marks began.
+func TestANewLeaderGoesOnWithTheMarksThatWereBegunForTheSameOperator(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, garbage := startSite(t, options{}), fresh(4)
+		s.deepHistory(0, 60)
+		s.forget(s.backup(garbage))
+		later := s.backup(fresh(1))
+		s.awaitHealth()
+		var calls func(string) int
+		_, err := s.gcAround(stepWeigh, func() {
+			s.forget(later)
+			calls = s.countCalls()
+			s.Leader().Group.Resign(t.Context())
+			time.Sleep(time.Minute)
+		})
+		if err != nil || calls(doTakeOver.Path) == 0 || calls(doOpen.Path) > 0 || s.stored(garbage) > 0 {
+			t.Errorf("%d sessions were opened anew, and %d chunks of garbage are left: %v", calls(doOpen.Path), s.stored(garbage), err)
 		}
 	})
 }
