@@ -266,3 +266,30 @@ func testACapThatComesWithTheBacklogAppliesToAllOfIt(t *testing.T) {
 		t.Errorf("%d bytes crossed the link ahead of its cap", moved)
 	}
 }
+
+func TestABacklogOnOneLinkDoesNotDelayCopiesOnAnother(t *testing.T) {
+	virtual.Test(t, testABacklogOnOneLinkDoesNotDelayCopiesOnAnother)
+}
+
+func testABacklogOnOneLinkDoesNotDelayCopiesOnAnother(t *testing.T) {
+	m, sites := start(t, 3)
+	far, b, c := sites[0], sites[1], sites[2]
+	m.Cut(far.Site, c.Site)
+	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "a", Peer: "b", BitsPerSecond: 64_000})
+	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "b", Peer: "c", BitsPerSecond: 4_000_000})
+	slowest := func(first uint64) (took time.Duration) {
+		for i := range uint64(4) {
+			fresh := c.Save(ofHost("fresh", noise(first+i, 2)))
+			began := time.Now()
+			arrives(b, fresh)
+			took = max(took, time.Since(began))
+		}
+		return took
+	}
+	usual := slowest(10)
+	far.Save(ofHost("old", noise(1, 2048)))
+	b.Eventually("the backlog to be under way", func() bool { return report(t, b).QueuedBytes > 4<<20 })
+	if took := slowest(20); took > usual+200*time.Millisecond {
+		t.Errorf("a copy took %v beside the backlog, and %v without it", took, usual)
+	}
+}

@@ -17,7 +17,7 @@ import (
 
 const (
 	// A snapshot that has all arrived waits up to flushEvery for others to share its last packs,
-	// or half as long as the links will be busy if that is less.
+	// or half as long as the links that brought it will be busy if that is less.
 	flushEvery = 2 * time.Second
 	// flushAfter is how long an open pack that nobody waits for may keep its claims.
 	flushAfter = 10 * time.Second
@@ -29,6 +29,7 @@ const (
 type attempt struct {
 	run  store.RunID
 	node consensus.Member
+	from *schedule.Link
 	// names are those that it has claimed, and transfers those that rely on it.
 	names     []chunk.Name
 	transfers []*schedule.Transfer
@@ -50,12 +51,14 @@ type claims struct {
 	// flushing are the nodes that have a flush under way, and flushed is when one was last asked to.
 	flushing map[uint64]bool
 	flushed  time.Time
+	// awaited are the links that have brought open attempts for which a check waits.
+	awaited map[*schedule.Link]bool
 }
 
 func newClaims() claims {
 	return claims{
 		byName: map[chunk.Name]*attempt{}, byTransfer: map[*schedule.Transfer]map[*attempt]struct{}{},
-		open: map[uint64][]*attempt{}, flushing: map[uint64]bool{},
+		open: map[uint64][]*attempt{}, flushing: map[uint64]bool{}, awaited: map[*schedule.Link]bool{},
 	}
 }
 
@@ -95,12 +98,20 @@ func (c *claims) rely(t *schedule.Transfer, a *attempt) {
 
 func (c *claims) staged(a *attempt) {
 	a.staged, c.open[a.node.ID] = time.Now(), append(c.open[a.node.ID], a)
+	c.noteAwaited(a)
+}
+
+func (c *claims) noteAwaited(a *attempt) {
+	if a.demanded && !a.staged.IsZero() {
+		c.awaited[a.from] = true
+	}
 }
 
 // demand returns the attempts that a transfer relies on, and has them flushed soon.
 func (c *claims) demand(t *schedule.Transfer) []*attempt {
 	for a := range c.byTransfer[t] {
 		a.demanded = true
+		c.noteAwaited(a)
 	}
 	return slices.Collect(maps.Keys(c.byTransfer[t]))
 }
@@ -123,12 +134,21 @@ func (c *claims) end(a *attempt) {
 // startFlushes has nodes write the open packs that are due. It needs the director's mutex.
 func (d *director) startFlushes() {
 	c, now := &d.claims, time.Now()
+	busy := d.queue.Drain()
+	for link := range c.awaited { // A backlog on one link is no reason to hold up what another has brought.
+		stats := link.Stats()
+		busy = min(busy, schedule.TimeFor(stats.Owed, stats.Speed))
+	}
 	// Compressed files are asked for only after a check, and take long to open.
-	if now.Sub(c.flushed) < min(d.queue.Drain()/2, flushEvery) && (len(d.effort.deferred) == 0 || now.Sub(c.flushed) < flushEvery/20) {
+	if now.Sub(c.flushed) < min(busy/2, flushEvery) && (len(d.effort.deferred) == 0 || now.Sub(c.flushed) < flushEvery/20) {
 		return
 	}
+	clear(c.awaited)
 	for node, open := range c.open {
 		if c.flushing[node] {
+			for _, a := range open {
+				c.noteAwaited(a)
+			}
 			continue
 		}
 		runs := map[store.RunID]bool{}

@@ -25,7 +25,7 @@ const (
 // startFetch needs the director's mutex.
 func (d *director) startFetch(f schedule.Fetch) {
 	t := f.Transfer
-	a := &attempt{run: store.RunID(t.Backup), node: d.unpacker(f), ended: make(chan struct{})}
+	a := &attempt{run: store.RunID(t.Backup), node: d.unpacker(f), from: d.queue.Link(f.From.Site), ended: make(chan struct{})}
 	ready := f.From.Ready && d.holders.atHand(time.Now(), f.ID)
 	order := &fetchOrder{
 		want: want{f.Segment.Segment, f.Size}, From: source{Site: f.From.Site, Node: f.From.Node, Ready: ready, Turn: f.Failures},
