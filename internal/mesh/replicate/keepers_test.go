@@ -55,7 +55,7 @@ func TestASiteThatMayHaveLostARuleOffersNothingUntilItHasTheOthersRecords(t *tes
 		a.Kill(0, 1, 2) // After a cold start it can't tell whether its disks are old copies.
 		a.Restart(0, 1, 2)
 		offerRunning(t, a, 1)
-		time.Sleep(10 * time.Second)
+		time.Sleep(20 * time.Second) // A site stores offered chunks within about ten.
 		if n := chunksAt(b); n > 0 {
 			t.Fatalf("site b has been sent %d chunks", n)
 		}
