@@ -227,7 +227,7 @@ func handovers(d dice, p *Plan) {
 	p.Hosts, p.Slowness, p.Disturbers, p.LoneCopies, p.Disks = 1, 1, 2, true, 2
 	p.Focus = pick(d, []string{handingOver}, []string{handingOver, "gossip"})
 	p.Operations, p.Moves = []string{drill.Placement, "move", "restore", "gc"}, []string{"restore"}
-	p.Faults = d.some(35, "roll-back", "destroy-site", "cut", "absent-disks", "lose-flash")
+	p.Faults = append(d.some(20, "destroy-site", "lose-flash", "cut"), d.some(35, "roll-back", "absent-disks")...)
 	p.Disturbances = append(d.some(40, "cut-site", "starve", "late-messages", "pause-host"), "lag")
 }
 

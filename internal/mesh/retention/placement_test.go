@@ -18,7 +18,7 @@ func TestAHostsFirstKeeperAppliesThePoliciesAndEverySiteFrees(t *testing.T) {
 		m, sites := meshtest.Start(t, meshtest.Options{Sites: 2})
 		a, keeper := sites[0], sites[1]
 		m.KeepAt("b")
-		_, err := api.TurnFloorOff.Call(t.Context(), m.Client(m.Node("a", "kit"), rpc.Options{}), a.Leader().Addr, &api.FloorRequest{Hosts: "*"})
+		_, err := api.TurnFloorOff.Call(t.Context(), m.Client(m.Node("b", "kit"), rpc.Options{}), keeper.Leader().Addr, &api.FloorRequest{Hosts: "*"})
 		meshtest.Must(t, err)
 		var line []record.ID
 		for i := range 3 {
@@ -28,8 +28,11 @@ func TestAHostsFirstKeeperAppliesThePoliciesAndEverySiteFrees(t *testing.T) {
 			meshtest.Must(t, err)
 			line = append(line, id)
 		}
+		m.Cut(a.Site, keeper.Site) // Site a is the first by name.
 		meshtest.Ask(keeper, api.SetPolicy, api.SetPolicyRequest{Policy: api.Policy{Name: "all", Hosts: []string{"*"}, Keep: map[api.Period]int{api.Last: 1}}})
 		time.Sleep(time.Minute)
+		keeper.AwaitState(line[0], catalog.StateTrashed)
+		m.Heal()
 		for _, s := range sites {
 			s.AwaitState(line[0], catalog.StateUnknown)
 			s.AwaitState(line[1], catalog.StateUnknown)

@@ -49,8 +49,6 @@ type Config struct {
 	Trash time.Duration
 	// Settle returns once the site's disks alone would list all that this node shows.
 	Settle func(context.Context) error
-	// Needed, if set, reports whether something at this site still builds on a surplus copy.
-	Needed func(kv.Reader, *catalog.Entry) bool
 	Log    *slog.Logger
 }
 
@@ -156,15 +154,9 @@ func (s *Service) turn(ctx context.Context, w *watch) (looking time.Duration) {
 		if began.Before(last.at) || ctx.Err() != nil {
 			continue
 		}
-		var surplus []catalog.Entry
-		s.config.Group.Look(func(r kv.Reader) {
-			surplus = s.config.Catalog.Surplus.Of(r, name)
-			for i := range surplus {
-				if s.config.Needed == nil || !s.config.Needed(r, &surplus[i]) {
-					ids = append(ids, surplus[i].ID)
-				}
-			}
-		})
+		var surplus []record.ID
+		s.config.Group.Look(func(r kv.Reader) { surplus = s.config.Catalog.Surplus.Of(r, name) })
+		ids = append(ids, surplus...)
 		pause := min(max(2*last.pause, retryAfter), longestRetry)
 		if w.due[name] = (retry{began.Add(pause), pause}); len(surplus) == 0 {
 			delete(w.due, name)

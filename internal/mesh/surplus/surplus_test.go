@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/detect"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -119,5 +120,26 @@ func TestABranchTellsOfALossAtTheKeeper(t *testing.T) {
 		if lost := meshtest.Ask(branch, api.Lost, api.LostRequest{}); len(lost.Snapshots) != 1 || lost.Snapshots[0].ID != snap.ID {
 			t.Errorf("the branch finds %+v lost", lost)
 		}
+	})
+}
+
+func TestANewKeeperJudgesAgainWhatItHasAlready(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Idle: []string{"replicate"}})
+		b := sites[1]
+		m.KeepAt("a")
+		earlier, later := save(b, "data"), save(b, "data")
+		unread := record.Verdict{Judged: true, Round: 1, Compared: []record.ID{earlier.ID}, Keeps: []record.Kept{{ID: earlier.ID, Unread: true}}}
+		_, err := detect.Command(b.Catalog).Propose(t.Context(), b.Leader().Group, &[]record.Judgement{{ID: later.ID, Verdict: unread}})
+		meshtest.Must(t, err)
+		time.Sleep(10 * time.Second)
+		if e, _ := b.Lookup(later.ID); e.Verdict.Round != 1 {
+			t.Fatalf("a site that is no keeper has begun round %d", e.Verdict.Round)
+		}
+		m.KeepAt("b")
+		b.Eventually("a verdict", func() bool {
+			e, _ := b.Lookup(later.ID)
+			return !e.Verdict.Pending()
+		})
 	})
 }

@@ -78,9 +78,7 @@ func (w *world) assign(s *site, a settings.Assignment, copies int) {
 
 func (w *world) surplus(s *site) (ids []record.ID) {
 	for name := range s.Snapshots.Datasets(s.disk, catalog.DatasetName{}) {
-		for _, e := range s.Surplus.Of(s.disk, name) {
-			ids = append(ids, e.ID)
-		}
+		ids = append(ids, s.Surplus.Of(s.disk, name)...)
 	}
 	return ids
 }

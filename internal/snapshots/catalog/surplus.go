@@ -53,7 +53,7 @@ type SurplusCopy struct {
 
 // Of returns a dataset's surplus copies, newest first: all that the site shows or has lost of a host that it does not keep, but for
 // the recent ones. A copy is recent if the site took the backup, is inside the fence, and the job has too few later snapshots.
-func (sp *Surplus) Of(r kv.Reader, name DatasetName) (surplus []Entry) {
+func (sp *Surplus) Of(r kv.Reader, name DatasetName) (surplus []record.ID) {
 	view := sp.viewer(r)
 	if view.keeps(name.Host) {
 		return nil
@@ -71,7 +71,7 @@ func (sp *Surplus) Of(r kv.Reader, name DatasetName) (surplus []Entry) {
 		job := s.snapshot.Job()
 		recent := s.Listed && later[job] < share.Recent && s.snapshot.Origin == sp.Site && share.Allows(sp.Site) && !name.OfBucket()
 		if later[job]++; s.heldHere() && !recent {
-			surplus = append(surplus, view.entry(s))
+			surplus = append(surplus, s.id)
 		}
 	}
 	return surplus

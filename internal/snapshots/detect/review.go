@@ -46,6 +46,7 @@ func AwaitsUpgrade(cat *catalog.Catalog, r kv.Reader, name catalog.DatasetName) 
 // review reopens the outdated verdicts of each dataset that changes, until ctx ends.
 func (d *Detector) review(ctx context.Context) {
 	var mark follow.Mark
+	var epoch uint64
 	due := map[catalog.DatasetName]time.Time{}
 	for rest := follow.Pause; wait.Sleep(ctx, rest); {
 		began := time.Now()
@@ -55,6 +56,9 @@ func (d *Detector) review(ctx context.Context) {
 				return
 			}
 			names, all, next := catalog.DatasetChanges.Since(r, mark)
+			if now := catalog.PlacementEpoch(r); now != epoch { // The site may have become the keeper of datasets that it has already.
+				epoch, all = now, true
+			}
 			if mark = next; all {
 				names = slices.Collect(d.Catalog.Snapshots.Datasets(r, catalog.DatasetName{}))
 			}

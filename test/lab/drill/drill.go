@@ -234,7 +234,7 @@ const (
 	objectStreams
 	diskStreams
 	agentStreams
-	placementStream
+	placementStreams
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

@@ -15,26 +15,27 @@ import (
 // Placement is the operation that changes placement rules. It is in no list of operations, so that seeds keep their meaning.
 const Placement = "placement"
 
-// placers returns the actor that gives hosts other keepers, at any site. It leaves the first host's first site a keeper, so that some promises stay whole.
-func (w *workload) placers(kit string) []actor {
-	if !w.does(Placement) || len(w.sites) < 2 {
-		return nil
+// placers returns an actor for each site, which gives hosts other keepers there. So sites that are apart set rules that conflict.
+func (w *workload) placers(kit string) (actors []actor) {
+	for i := 0; i < len(w.sites) && len(w.sites) > 1 && w.does(Placement); i++ {
+		rng := w.stream(placementStreams + i)
+		actors = append(actors, actor{rng, 100 * time.Millisecond, time.Duration(len(w.sites)) * time.Second, func(ctx context.Context) error {
+			t, flurry := pick(rng, slices.Concat(w.datasets, w.private)), 1+rng.IntN(3)
+			w.writing.RLock()
+			defer w.writing.RUnlock()
+			for range flurry { // One change races with the drops that the last has begun.
+				w.place(ctx, rng, checker.Event{Kind: checker.Place, Site: w.sites[i], Host: t.host}, kit)
+				sleep(ctx, between(rng, 0, 2*time.Second))
+			}
+			return nil
+		}})
 	}
-	rng := w.stream(placementStream)
-	return []actor{{rng, 100 * time.Millisecond, 3 * time.Second, func(ctx context.Context) error {
-		t, flurry := pick(rng, slices.Concat(w.datasets, w.private)), 1+rng.IntN(3)
-		w.writing.RLock()
-		defer w.writing.RUnlock()
-		for range flurry { // One change races with the drops that the last has begun.
-			w.place(ctx, rng, t.host, kit)
-			sleep(ctx, between(rng, 0, 2*time.Second))
-		}
-		return nil
-	}}}
+	return actors
 }
 
-func (w *workload) place(ctx context.Context, rng *rand.Rand, host, kit string) {
-	e := checker.Event{Kind: checker.Place, Site: pick(rng, w.sites), Host: host}
+// place sets or removes a host's rule. Unless copies may be lone, the first site stays a keeper of the first host, and so owes it all that it would without rules.
+func (w *workload) place(ctx context.Context, rng *rand.Rand, e checker.Event, kit string) {
+	host := e.Host
 	if oneIn(rng, 8) {
 		w.do(ctx, request{Event: e, args: []string{"placement", "remove", host, "--kit", kit}})
 		return
