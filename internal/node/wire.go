@@ -161,7 +161,7 @@ func (n *node) wire() error {
 		StoredBytes: func() uint64 { return chunks.Table.Summary().Bytes }, FloorGrowth: parts.Retention.FloorGrowth, Buckets: buckets.All, Failed: hosts.Failed,
 	})
 	n.run(morning.Run)
-	(&placement.Service{Group: group, Catalog: cat, Gossip: links, Sites: morning.Sites}).Serve(mux)
+	(&placement.Service{Group: group, Catalog: cat, Gossip: links, Chunks: chunks.Lenient, Sites: morning.Sites}).Serve(mux)
 	recordSignOuts, err := console.Serve(console.Config{
 		Catalog: cat, Group: group, Chunks: chunks.Lenient, Report: morning, Fleet: hosts, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Dir: n.dir, Log: log,
 	})

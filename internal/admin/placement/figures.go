@@ -2,8 +2,14 @@ package placement
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -12,81 +18,203 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
-// size is what some snapshots take, as far as the catalog can tell.
-type size struct {
-	// stored bytes were counted as the backups added them. Of plain bytes only the size before compression is known.
-	stored, plain float64
-}
-
-func (s *size) add(other size) { s.stored, s.plain = s.stored+other.stored, s.plain+other.plain }
-
-func (s size) bytes(ratio float64) float64 { return s.stored + s.plain*ratio }
-
-// holding is what a site has before and after a change.
-type holding struct{ before, after, both size }
-
 // step is one snapshot of a job, with what its backup added.
 type step struct {
 	*placedCopy
 	cost catalog.Cost
 }
 
-// sizeOf returns what those of a job's snapshots take that a site has. They come newest first.
-// The oldest counts in full, and each later one by what has been added since the one before it.
-func sizeOf(job []step, has func(*placedCopy) bool) (total size) {
-	first, between := true, 0.0
-	for i, s := range slices.Backward(job) {
+// A site's holding is weighed before a change, after it, and with the snapshots of both.
+const before, after, both, moments = 0, 1, 2, 3
+
+// holding is what one site has at one moment. Of each job, the oldest snapshot that it has is a base, which counts
+// in full. Each later one counts by what has been added since the one before it.
+type holding struct {
+	added float64
+	// The catalog alone gives the bases' size as counted bytes, and for the rest only as plain ones.
+	counted, plain float64
+}
+
+// add takes those of a job's snapshots that the site has, and returns the base or nil. They come newest first.
+func (h *holding) add(job []step, has func(*placedCopy) bool) (base *placedCopy) {
+	oldest, between := job[len(job)-1], 0.0
+	for _, s := range slices.Backward(job) {
 		if between += float64(s.cost.Bytes); !has(s.placedCopy) {
 			continue
 		}
-		oldest := job[len(job)-1]
 		switch {
-		case !first:
-			total.stored += min(between, max(float64(s.Snapshot.Bytes), float64(s.cost.Bytes)))
+		case base != nil:
+			h.added += min(between, max(float64(s.Snapshot.Bytes), float64(s.cost.Bytes)))
 		case oldest.cost.First || oldest.Snapshot.Previous.IsZero() && !oldest.Snapshot.Started.IsZero(): // The job's first backup shows how well it compresses.
-			total.stored += float64(oldest.cost.Bytes) * float64(job[i].Snapshot.Bytes+1) / float64(oldest.Snapshot.Bytes+1)
+			h.counted += float64(oldest.cost.Bytes) * float64(s.Snapshot.Bytes+1) / float64(oldest.Snapshot.Bytes+1)
 		default:
-			total.plain += float64(s.Snapshot.Bytes)
+			h.plain += float64(s.Snapshot.Bytes)
 		}
-		first, between = false, 0
+		base, between = cmp.Or(base, s.placedCopy), 0
 	}
-	return total
+	return base
 }
 
 // flow is the nightly bytes that one site takes and some keep.
 type flow struct{ origin, keepers string }
 
-// figures estimates what a placement would have each site fetch and drop.
-func (s *Service) figures(r kv.Reader, after members.Placement, sites []api.SiteReport) (all []api.PlacementFigures) {
-	holdings, flows := make([]holding, len(sites)), map[flow]float64{}
+// bases are snapshots that one site can read, and that are bases of the same holdings. in has a 1 for each of those.
+type bases struct{ reader, in string }
+
+// moves reports whether a site has them at only one moment.
+func (b bases) moves() bool {
+	for i := 0; i < len(b.in); i += moments {
+		if b.in[i+before] != b.in[i+both] || b.in[i+after] != b.in[i+both] {
+			return true
+		}
+	}
+	return false
+}
+
+// survey is what the catalog says of a change.
+type survey struct {
+	sites []api.SiteReport
+	// holdings has the moments of each site.
+	holdings []holding
+	flows    map[flow]float64
+	bases    map[bases][]record.ID
+	// baseBytes is the plain size of all bases, and movedBytes that of those which move.
+	baseBytes, movedBytes float64
+}
+
+// survey reads every snapshot's record.
+func (s *Service) survey(r kv.Reader, proposed members.Placement, sites []api.SiteReport) *survey {
+	v := &survey{sites: sites, holdings: make([]holding, len(sites)*moments), flows: map[flow]float64{}, bases: map[bases][]record.ID{}}
 	for name := range s.Catalog.Snapshots.Datasets(r, catalog.DatasetName{}) {
-		share, jobs := after.Of(name.Host), map[record.Job][]step{}
+		share, jobs := proposed.Of(name.Host), map[record.Job][]step{}
 		for c := range s.copies(r, name, share) {
 			if c.Snapshot.Kind != record.KindPoint { // A bucket counts once, by its seals.
 				jobs[c.Snapshot.Job()] = append(jobs[c.Snapshot.Job()], step{c, catalog.CostOf(r, &c.Entry)})
 			}
 		}
 		for _, job := range jobs {
-			for i, site := range sites {
-				before := func(c *placedCopy) bool { return slices.Contains(c.Sites, site.Name) }
-				later := func(c *placedCopy) bool { return c.stays(site.Name) && (before(c) || c.due && !c.Lost()) }
-				holdings[i].before.add(sizeOf(job, before))
-				holdings[i].after.add(sizeOf(job, later))
-				holdings[i].both.add(sizeOf(job, func(c *placedCopy) bool { return before(c) || later(c) }))
-			}
+			v.addJob(job)
 			for _, backup := range lastNight(job) {
-				flows[flow{backup.Snapshot.Origin, strings.Join(share.Keepers, " ")}] += float64(cmp.Or(backup.cost.WireBytes, backup.cost.Bytes))
+				v.flows[flow{backup.Snapshot.Origin, strings.Join(share.Keepers, " ")}] += float64(cmp.Or(backup.cost.WireBytes, backup.cost.Bytes))
 			}
 		}
 	}
-	ratio, links := compression(holdings, sites), linksOf(sites)
-	for i, site := range sites {
-		h, f := holdings[i], api.PlacementFigures{Site: site.Name}
-		f.FetchBytes, f.DropBytes = uint64(max(0, h.both.bytes(ratio)-h.before.bytes(ratio))), uint64(max(0, h.both.bytes(ratio)-h.after.bytes(ratio)))
-		f.NightlyBytes, f.NightSeconds = links.night(site.Name, flows)
-		all = append(all, f)
+	return v
+}
+
+func (v *survey) addJob(job []step) {
+	in := map[*placedCopy][]byte{}
+	for i, site := range v.sites {
+		had := func(c *placedCopy) bool { return slices.Contains(c.Sites, site.Name) }
+		gets := func(c *placedCopy) bool { return c.stays(site.Name) && (had(c) || c.due && !c.Lost()) }
+		for moment, has := range [moments]func(*placedCopy) bool{had, gets, func(c *placedCopy) bool { return had(c) || gets(c) }} {
+			if base := v.holdings[i*moments+moment].add(job, has); base != nil {
+				if in[base] == nil {
+					in[base] = make([]byte, len(v.holdings))
+				}
+				in[base][i*moments+moment] = 1
+			}
+		}
 	}
-	return all
+	for base, holdings := range in {
+		group := bases{in: string(holdings)}
+		if i := slices.IndexFunc(v.sites, func(site api.SiteReport) bool { return site.Status != nil && slices.Contains(base.Sites, site.Name) }); i >= 0 {
+			group.reader = v.sites[i].Name
+		}
+		v.bases[group], v.baseBytes = append(v.bases[group], base.ID), v.baseBytes+float64(base.Snapshot.Bytes)
+		if group.moves() {
+			v.movedBytes += float64(base.Snapshot.Bytes)
+		}
+	}
+}
+
+// sampleBases returns the stored size of the bases of each holding, without what no moving base has.
+func (s *Service) sampleBases(ctx context.Context, v *survey) ([]float64, error) {
+	sizes := make([]float64, len(v.holdings))
+	if v.movedBytes == 0 {
+		return sizes, nil
+	}
+	var sites []members.Member
+	s.Group.Look(func(r kv.Reader) { sites = s.Catalog.Mesh.Members(r) }) //nolint:forbidigo // Any member may list a base.
+	groups := slices.Collect(maps.Keys(v.bases))
+	if slices.ContainsFunc(groups, func(b bases) bool { return b.reader == "" }) {
+		return nil, errors.New("no site that answers has some of the snapshots")
+	}
+	panel := s.Gossip.NewPanel()
+	defer panel.Close()
+	samples := make([]sample, len(groups))
+	asking, ctx := errgroup.WithContext(ctx)
+	for _, site := range sites {
+		req, places := &sampleRequest{Step: max(v.movedBytes/weighedChunks, v.baseBytes/sampledChunks)}, []int{}
+		for i, group := range groups {
+			if group.reader == site.Name {
+				req.Groups, places = append(req.Groups, sampleGroup{v.bases[group], group.moves()}), append(places, i)
+			}
+		}
+		if len(places) == 0 {
+			continue
+		}
+		asking.Go(func() error {
+			found, err := s.samplesAt(ctx, panel, site, req)
+			if err != nil || len(*found) != len(places) {
+				return fmt.Errorf("site %s did not read its manifests within %v", site.Name, samplePatience)
+			}
+			for i, place := range places {
+				samples[place] = (*found)[i]
+			}
+			return nil
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	weights := sample{}
+	for _, one := range samples {
+		weights.join(one)
+	}
+	for h := range sizes {
+		held := sample{}
+		for i, group := range groups {
+			if group.in[h] == 1 {
+				held.join(samples[i])
+			}
+		}
+		for name := range held {
+			sizes[h] += weights[name]
+		}
+	}
+	return sizes, nil
+}
+
+// guessBases is sampleBases by the catalog alone. What several hosts share counts only for the first that stored it.
+// The plain bytes are taken to compress to what the sites store beyond all that was counted.
+func (v *survey) guessBases() (sizes []float64) {
+	var stored, plain float64
+	for i, site := range v.sites {
+		if h := v.holdings[i*moments+before]; site.Status != nil {
+			stored, plain = stored+float64(site.Status.Storage.Bytes)-h.counted-h.added, plain+h.plain
+		}
+	}
+	for _, h := range v.holdings {
+		sizes = append(sizes, h.counted+h.plain*min(max(stored/max(plain, 1), 0), 1))
+	}
+	return sizes
+}
+
+// addFigures estimates what each site would fetch and drop.
+func (s *Service) addFigures(ctx context.Context, v *survey, plan *api.PlacementPlan) {
+	sizes, err := s.sampleBases(ctx, v)
+	if err != nil {
+		sizes = v.guessBases()
+		plan.Warnings = append(plan.Warnings, fmt.Sprintf("the figures are rough, and count what hosts share only for the first that stored it, since %v", err))
+	}
+	links := linksOf(v.sites)
+	for i, site := range v.sites {
+		at := func(moment int) float64 { return sizes[i*moments+moment] + v.holdings[i*moments+moment].added }
+		f := api.PlacementFigures{Site: site.Name, FetchBytes: uint64(max(0, at(both)-at(before))), DropBytes: uint64(max(0, at(both)-at(after)))}
+		f.NightlyBytes, f.NightSeconds = links.night(site.Name, v.flows)
+		plan.Sites = append(plan.Sites, f)
+	}
 }
 
 // lastNight returns a job's backups within a night of its newest. Its first is no usual night, and counts only if there is no other.
@@ -99,86 +227,4 @@ func lastNight(job []step) []step {
 		return nil
 	}
 	return job[:n]
-}
-
-// compression returns the share of their plain bytes that snapshots take: what the sites store beyond all that was counted.
-func compression(holdings []holding, sites []api.SiteReport) float64 {
-	var rest size
-	for i, site := range sites {
-		if site.Status != nil {
-			rest.add(size{float64(site.Status.Storage.Bytes) - holdings[i].before.stored, holdings[i].before.plain})
-		}
-	}
-	if rest.plain == 0 {
-		return 1
-	}
-	return min(max(rest.stored/rest.plain, 0), 1)
-}
-
-// links has the bytes a second that one site has been seen to carry to another, within any cap.
-type links map[[2]string]float64
-
-func linksOf(sites []api.SiteReport) links {
-	all := links{}
-	for _, site := range sites {
-		if site.Status == nil || site.Status.Replication == nil {
-			continue
-		}
-		for _, in := range site.Status.Replication.Links {
-			all[[2]string{in.Site, site.Name}] = float64(min(cmp.Or(in.Capacity, in.Limit), cmp.Or(in.Limit, in.Capacity)))
-		}
-	}
-	return all
-}
-
-// speed takes a link that has carried nothing one way to be as fast as it is the other way.
-func (l links) speed(from, to string) float64 {
-	return cmp.Or(l[[2]string{from, to}], l[[2]string{to, from}])
-}
-
-// night returns what a site fetches, and the time that the narrowest of these cuts needs for it. Only keepers relay. So
-// what only some sites can supply must come over the links from those, and each origin must send its backups to some keeper.
-func (l links) night(site string, flows map[flow]float64) (uint64, *float64) {
-	type supply struct {
-		origin           string
-		keepers, sources []string
-		bytes            float64
-	}
-	var wanted []supply
-	var everyone []string
-	total := 0.0
-	for f, bytes := range flows {
-		if keepers := strings.Fields(f.keepers); f.origin != site && slices.Contains(keepers, site) {
-			sources := slices.DeleteFunc(append([]string{f.origin}, keepers...), func(other string) bool { return other == site })
-			wanted, everyone, total = append(wanted, supply{f.origin, keepers, sources, bytes}), append(everyone, sources...), total+bytes
-		}
-	}
-	seconds, known := 0.0, true
-	cut := func(ends []string, speed func(end string) float64, crosses func(supply) bool) {
-		bytes, rate := 0.0, 0.0
-		for _, end := range slices.Compact(slices.Sorted(slices.Values(ends))) {
-			rate += speed(end)
-		}
-		for _, w := range wanted {
-			if crosses(w) {
-				bytes += w.bytes
-			}
-		}
-		if known = known && (rate > 0 || bytes == 0); rate > 0 {
-			seconds = max(seconds, bytes/rate)
-		}
-	}
-	within := func(some, all []string) bool {
-		return !slices.ContainsFunc(some, func(one string) bool { return !slices.Contains(all, one) })
-	}
-	inbound := func(from string) float64 { return l.speed(from, site) }
-	cut(everyone, inbound, func(supply) bool { return true })
-	for _, w := range wanted {
-		cut(w.sources, inbound, func(other supply) bool { return within(other.sources, w.sources) })
-		cut(w.keepers, func(to string) float64 { return l.speed(w.origin, to) }, func(other supply) bool { return other.origin == w.origin && within(other.keepers, w.keepers) })
-	}
-	if !known {
-		return uint64(total), nil
-	}
-	return uint64(total), &seconds
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
@@ -29,12 +30,14 @@ type Service struct {
 	Group   *consensus.Group
 	Catalog *catalog.Catalog
 	Gossip  *gossip.Gossip
+	Chunks  *store.Reader
 	// Sites returns each member's own status.
 	Sites func(context.Context) []api.SiteReport
 }
 
 // Serve adds the calls to a Mux.
 func (s *Service) Serve(mux *rpc.Mux) {
+	askSamples.Handle(mux, s.serveSamples)
 	api.ListPlacement.Handle(mux, gossip.WithCatalog(s.Gossip, s.list))
 	api.PlanPlacement.Handle(mux, gossip.WithCatalog(s.Gossip, s.plan))
 	api.SetPlacement.Handle(mux, gossip.Changing(s.Gossip, gossip.WithCatalog(s.Gossip, s.set)))
@@ -103,8 +106,9 @@ func (s *Service) check(r kv.Reader, rule members.Rule) error {
 
 func (s *Service) plan(ctx context.Context, req *api.PlacementPlanRequest) (*api.PlacementPlan, error) {
 	rule, plan, sites := members.Rule(req.Rule), &api.PlacementPlan{}, s.Sites(ctx)
-	return plan, s.Group.Read(ctx, func(r kv.Reader) (err error) {
-		before, rules := s.Catalog.Mesh.Placement(r), without(members.Rules(r), rule.Name)
+	var found *survey
+	err := s.Group.Read(ctx, func(r kv.Reader) (err error) {
+		current, rules := s.Catalog.Mesh.Placement(r), without(members.Rules(r), rule.Name)
 		if req.Remove {
 			err = s.checkRemoval(r, rule.Name)
 		} else if rule, err = complete(rule, members.Rules(r), s.members(r), sites); err == nil {
@@ -114,13 +118,17 @@ func (s *Service) plan(ctx context.Context, req *api.PlacementPlanRequest) (*api
 			return err
 		}
 		slices.SortStableFunc(rules, func(a, b members.Rule) int { return cmp.Compare(a.Name, b.Name) })
-		after := before.Under(rules...)
-		plan.Rule, plan.Keepers, plan.Warnings = api.PlacementRule(rule), keepersOf(before, rule), s.warnings(r, before, after, rule)
+		proposed := current.Under(rules...)
+		plan.Rule, plan.Keepers, plan.Warnings = api.PlacementRule(rule), keepersOf(current, rule), s.warnings(r, current, proposed, rule)
 		if req.Figures {
-			plan.Sites = s.figures(r, after, sites)
+			found = s.survey(r, proposed, sites)
 		}
 		return nil
 	})
+	if found != nil {
+		s.addFigures(ctx, found, plan)
+	}
+	return plan, err
 }
 
 // keepersOf returns those that a rule gives a host which no other covers.
@@ -167,10 +175,10 @@ func complete(rule members.Rule, rules []members.Rule, all []string, sites []api
 }
 
 // warnings names what an operator may not have meant.
-func (s *Service) warnings(r kv.Reader, before, after members.Placement, rule members.Rule) (warnings []string) {
+func (s *Service) warnings(r kv.Reader, current, proposed members.Placement, rule members.Rule) (warnings []string) {
 	var covered, overlapped, short, single, unfenced []string
 	for host := range s.Catalog.Snapshots.Hosts(r) {
-		was, is := before.Of(host), after.Of(host)
+		was, is := current.Of(host), proposed.Of(host)
 		if slices.Contains(is.Rules, rule.Name) {
 			if covered = append(covered, host); len(is.Rules) > 1 {
 				overlapped = append(overlapped, host)
