@@ -7,11 +7,13 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -23,6 +25,18 @@ func (s site) giveTo(keeper site) {
 	s.must(s.Lead().Gossip.Assign(s.t.Context(), rule.Assignment()))
 }
 
+// startForRules is startTwo once a rule can be set.
+func startForRules(t *testing.T) (a, b site, m *gossiptest.Mesh) {
+	a, b, m = startTwo(t)
+	for _, s := range []site{a, b} {
+		s.Eventually("format 6", func() (on bool) {
+			s.Lead().Group.Look(func(r kv.Reader) { on = formats.BetweenSites(r) >= 6 })
+			return on
+		})
+	}
+	return a, b, m
+}
+
 func (s site) entry(snapshot record.ID) (e catalog.Entry) {
 	s.Lead().Group.Look(func(r kv.Reader) { e, _ = s.Catalog.Snapshots.Lookup(r, snapshot) })
 	return e
@@ -30,7 +44,7 @@ func (s site) entry(snapshot record.ID) (e catalog.Entry) {
 
 func TestAFormerKeeperKeepsItsHeadUntilTheKeeperHasItsWrites(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		a, b, m := startTwo(t)
+		a, b, m := startForRules(t)
 		m.Cut(m.Sites[0], m.Sites[1])
 		release := a.holdSeals()
 		a.put("unsealed", []byte("1"))
@@ -51,7 +65,7 @@ func TestAFormerKeeperKeepsItsHeadUntilTheKeeperHasItsWrites(t *testing.T) {
 
 func TestAKeeperThatReturnsToAnOldSealLosesNoneOfItsWrites(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		a, b, m := startTwo(t)
+		a, b, m := startForRules(t)
 		a.put("first", []byte("1"))
 		a.awaitSeal()
 		old := a.head().Seal

@@ -137,11 +137,12 @@ func (a *app) runBackup(ctx context.Context, flags *backupFlags, options backup.
 		return err
 	})
 	stop()
-	if failover.IsOutside(err) && a.siteName != "" {
+	switch {
+	case failover.IsOutside(err) && a.siteName != "":
 		return nil, exit.With(exit.Denied, err)
-	} else if failover.IsOutside(err) {
+	case failover.IsOutside(err):
 		return nil, fmt.Errorf("no site inside the fence answers, and %w", err)
-	} else if err != nil {
+	case err != nil:
 		return nil, err
 	}
 	return &savedBackup{result, tried, time.Since(started)}, nil

@@ -112,7 +112,8 @@ func TestABucketMovesWithEveryConfirmedWrite(t *testing.T) {
 		harness.Check(t, put(clients[from]))
 		var writing sync.WaitGroup
 		writing.Go(func() {
-			for s3test.Code(put(clients[from])) != "AccessDenied" && t.Context().Err() == nil {
+			for code := ""; code != "AccessDenied" && t.Context().Err() == nil; {
+				code = s3test.Code(put(clients[from]))
 			}
 		})
 		w.keepAt(t, w.Sites[to], w.Sites[to:to+1], false)

@@ -25,7 +25,7 @@ func Search(t testing.TB, site *mesh.Site, marker string) (places []string) {
 				if err != nil || !d.Type().IsRegular() {
 					return nil
 				}
-				if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(marker)) {
+				if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(marker)) { //nolint:gosec // The folders are the test's own.
 					places = append(places, path)
 				}
 				return nil

@@ -28,10 +28,10 @@ func (j *Journal) Leave(ctx context.Context, id bucket.ID, from record.ID) error
 }
 
 func (u rules) leave() consensus.Command[leaving, rpc.Empty] {
-	command := consensus.Change("bucket.leave", func(tx kv.Tx, l *leaving) error {
+	return consensus.Command[leaving, rpc.Empty]{Kind: "bucket.leave", Format: 6, Apply: func(tx kv.Tx, _ consensus.Position, l *leaving) (*rpc.Empty, error) {
 		was := Load(tx, l.Bucket)
 		if was.Seal != l.From || !was.IsSealed() || members.RecordedPlacement(tx).Of(l.Bucket.Owner).Keeps(u.catalog.Site) {
-			return ErrMoved
+			return nil, ErrMoved
 		}
 		h, log := was, ledger.Now(tx).Log
 		if last := h.State.Writes.Vector()[log]; last > 0 {
@@ -43,10 +43,8 @@ func (u rules) leave() consensus.Command[leaving, rpc.Empty] {
 		tx.Delete(bucketKey(losses, l.Bucket))
 		pin.Move(tx, was.Seal, h.Seal)
 		h.save(tx, l.Bucket, &was)
-		return nil
-	})
-	command.Format = 6
-	return command
+		return &rpc.Empty{}, nil
+	}}
 }
 
 // AwaitsOwnWrites reports whether the site has left the bucket, and has yet to get back what it wrote before in its present log.

@@ -20,6 +20,7 @@ func TestASiteOutsideAFenceIsServedNothingOfItsHost(t *testing.T) {
 		node, inside, outside := sites[0].Lead(), sites[1].Catalog.Site, sites[2].Catalog.Site
 		fence := []string{sites[0].Catalog.Site, inside}
 		secret, open := sites[0].Save(ofHost("hr", noise(1, 4))), sites[0].Save(ofHost("web", noise(2, 4)))
+		sites[0].Eventually("format 6", func() bool { return node.Group.Format() >= 6 })
 		var before, after record.Vector
 		node.Group.Look(func(r kv.Reader) { before = ledger.Vector(r) })
 		meshtest.Must(t, node.Gossip.Assign(t.Context(), members.Rule{Name: "hr", Hosts: []string{"hr"}, Sites: fence, Only: fence, Copies: 2, Recent: 1}.Assignment()))
