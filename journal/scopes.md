@@ -23,3 +23,9 @@ A filter over every reply, like the one that hides file names from viewers, was 
 So there are two small parts. The screen that every call passes refuses a scoped caller all but a list of calls, so a new call is closed until someone adds it. Those on the list, and the console's pages, ask `Identity.Sees`, which also replaced the separate tests of whether a host may know of a snapshot or a bucket. The status keeps its figures and loses its sentences.
 
 The test finds every call in the source, makes each with a scoped certificate, and fails on one that it has no rule for and that is not refused.
+
+## A token for revoked hosts
+
+After an attack, a hundred hosts took a hundred `host add` commands and a hundred secrets to copy, since a token refuses a known name. A token that may take known names by pattern would open every such host's backups for as long as it lasts. So the register lists, for the token, each revoked host with the keys that it had. A name that has had another key since is closed, which makes it work once. The token's own scope matches no name, so a site that lacks the list, or an older node, enrols nobody with it.
+
+The first version overruled the old keys' claims as the host enrolled. The test across a cut then found the host refused as contested at the other site, until the enrolment had arrived there. Now the token's list says so, and that travels first.

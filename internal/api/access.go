@@ -11,7 +11,7 @@ import (
 // asked, at once, and at the others when the catalog reaches them.
 var (
 	// Issue is for administrators, and for tokens, which may ask only for a host
-	// that the site has never heard of.
+	// that the site has never heard of, or that they list as revoked.
 	Issue = rpc.Method[IssueRequest, IssueResponse]{Path: "/v1/access/issue", Allow: rpc.Admins | rpc.Tokens, MaxBytes: smallMessage}
 	// EnterNode registers a node that the recovery kit has made, so that it can be revoked before it has run.
 	EnterNode = rpc.Method[EnterNodeRequest, rpc.Empty]{Path: "/v1/access/node", Allow: rpc.Admins, MaxBytes: smallMessage}
@@ -29,12 +29,17 @@ const (
 	HostRenewal  = 30 * 24 * time.Hour
 )
 
+// AgainLifetime is the longest that a token lasts which enrols hosts again, and so opens their backups.
+const AgainLifetime = 24 * time.Hour
+
 // IssueRequest asks for a credential. Repeating it with the same key is harmless.
 type IssueRequest struct {
 	Role trust.Role
 	Name string
 	// Scope is as in trust.Identity.
 	Scope string
+	// Again asks for a token that enrols, once each, the revoked hosts that Scope matches now, and no others.
+	Again bool `json:",omitempty" cbor:",omitzero"`
 	// Lifetime is ignored for a host.
 	Lifetime  time.Duration
 	PublicKey []byte `cbor:"PublicKey" json:"-"`
@@ -59,6 +64,8 @@ type IssueResponse struct {
 	Sites []SiteNodes
 	// Others counts the holder's other credentials that are still valid.
 	Others int
+	// Hosts are those that a token may enrol again.
+	Hosts []string `cbor:",omitzero"`
 }
 
 // SiteNodes says where a site can be reached.

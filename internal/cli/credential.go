@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -142,21 +144,33 @@ func issuer(c api.Credential) string {
 
 func credentialRevokeCommand(a *app) *cobra.Command {
 	var req api.RevokeRequest
+	var yes bool
 	cmd := &cobra.Command{
-		Use:   "revoke {ROLE NAME | --key KEY}",
+		Use:   "revoke {ROLE NAME | host PATTERN... | --key KEY}",
 		Short: "End a credential for good, at every site",
 		Long: `End every credential that the site knows by this role and name, or the one with
 this key. Each other site refuses it once it hears of this, so during a partition,
 run the command on both sides. A host's bucket keys end with it. Its snapshots and
-buckets are kept.
+buckets are kept. With a pattern of hosts, it only says how many match, until you add --yes.
 
 Revoking an administrator also ends the operators and tokens that they issued, and
 all that those issued in turn. Hosts go on backing up unless you add --enrolled.
 
 Revoking a node also ends every credential that it signed. Do it only for a node
 that was stolen; one that is merely gone needs only "meshvault node remove".`,
-		Args: cobra.MaximumNArgs(2),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if manyHosts(args) {
+				return nil
+			}
+			return cobra.MaximumNArgs(2)(cmd, args)
+		},
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if manyHosts(args) {
+				if req.Key != "" {
+					return errors.New("--key names one credential, and so goes with no pattern")
+				}
+				return a.revokeMatching(cmd.Context(), args[1:], yes)
+			}
 			if req.Role, req.Name, err = roleAndName(args); err != nil {
 				return err
 			}
@@ -176,7 +190,27 @@ that was stolen; one that is merely gone needs only "meshvault node remove".`,
 	cmd.Flags().StringVar((*string)(&req.Key), "key", "", "the credential's `key`, as \"credential list\" or \"audit\" shows it")
 	cmd.Flags().BoolVar(&req.Enrolled, "enrolled", false, "also revoke the hosts that the token or administrator enrolled")
 	cmd.Flags().BoolVar(&req.Only, "only", false, "keep all that the administrator issued")
+	cmd.Flags().BoolVar(&yes, "yes", false, "revoke the hosts that the patterns match")
 	return cmd
+}
+
+func manyHosts(args []string) bool {
+	return len(args) > 1 && args[0] == string(trust.Host) && (len(args) > 2 || glob.HasMeta(args[1]))
+}
+
+func (a *app) revokeMatching(ctx context.Context, patterns []string, yes bool) error {
+	hosts, err := a.hostsMatching(ctx, patterns)
+	if err != nil {
+		return err
+	}
+	if !yes && slices.ContainsFunc(patterns, glob.HasMeta) {
+		return errUnconfirmed("revoke " + nameHosts(hosts, false))
+	}
+	revoked, err := a.revokeHosts(ctx, hosts)
+	if err != nil {
+		return fmt.Errorf("only some of the hosts are revoked, so run this again: %w", err)
+	}
+	return printCredentials(a, revoked)
 }
 
 func credentialRenewCommand(a *app) *cobra.Command {

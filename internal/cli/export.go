@@ -28,7 +28,7 @@ type exportJSON struct {
 func archiveCommand(a *app) *cobra.Command {
 	job := seed.Archiving{Tally: &seed.Tally{}, Warn: a.warn}
 	cmd := &cobra.Command{
-		Use:   "export SNAPSHOT... --to DIR",
+		Use:   "export {SNAPSHOT... | --host PATTERN} --to DIR",
 		Short: "Write snapshots into an archive, which the recovery kit alone opens",
 		Long: `Export writes snapshots into an encrypted archive. Run again with the same folder, it adds only
 what the archive lacks. If it is stopped, or the disk fills up, the archive keeps all that it had.
@@ -37,7 +37,9 @@ To read an archive with no site, give --from and --kit to snapshots, restore, ls
 
 SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01-31. Those two mean
 the newest snapshot of every job that matches the options. With --last-good, SNAPSHOT may be left out.
-If the snapshots of some jobs can't be had, the others are written, and the exit code is 1.`,
+If the snapshots of some jobs can't be had, the others are written, and the exit code is 1.
+
+` + selectionHelp,
 		Example: `  meshvault export 4f2a 91c0 --to /mnt/archive
   meshvault export latest --host 'web-*' --to /mnt/archive
   meshvault check --from /mnt/archive --kit kit
@@ -46,6 +48,7 @@ If the snapshots of some jobs can't be had, the others are written, and the exit
 	}
 	c := newChooser(a, cmd)
 	c.AsStored = true
+	c.addLatest()
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if job.Dir == "" {
 			return errors.New("--to is empty; name a folder")
@@ -55,13 +58,24 @@ If the snapshots of some jobs can't be had, the others are written, and the exit
 			return errors.New(`--last-good takes --host, such as --host '*', and no ID`)
 		case c.lastGood && len(args) == 0:
 			args = []string{api.Latest}
-		case len(args) == 0:
-			return errors.New(`name the snapshots: IDs, "latest" or a date`)
+		}
+		selects, err := c.selects(args)
+		if err != nil {
+			return err
 		}
 		var taken []*api.SnapshotInfo
 		var missed error
 		if a.shared, err = a.sites(); err != nil { // There may be thousands of choices.
 			return err
+		}
+		if selects {
+			list, site, err := c.selection(cmd.Context())
+			if err != nil {
+				return err
+			}
+			for _, info := range list {
+				job.Snapshots = append(job.Snapshots, seed.Wanted{SnapshotInfo: info, Site: c.listersFirst(site, &info)[0]})
+			}
 		}
 		for _, arg := range args {
 			if strings.Contains(arg, ":") {

@@ -55,6 +55,7 @@ begins with "/", "**" stands for any number of folders, and a folder's match cov
 		},
 	}
 	r.chooser = newChooser(a, cmd)
+	r.addLatest()
 	flags := cmd.Flags()
 	flags.StringArrayVarP(&r.snapshots, "snapshot", "s", nil, "search only this `snapshot`; may be repeated")
 	flags.BoolVarP(&r.long, "long", "l", false, "show modes, owners, sizes and times")
@@ -135,7 +136,7 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 func (r *findRun) terms(patterns []string) *api.CompletenessRequest {
 	terms := fmt.Sprintf("%q", patterns)
 	r.set.Visit(func(f *pflag.Flag) {
-		if slices.Contains([]string{"host", "dataset", "machine", "tag", "path", "before", "snapshot"}, f.Name) {
+		if slices.Contains([]string{"host", "dataset", "machine", "tag", "path", "before", "latest", "snapshot"}, f.Name) {
 			terms += fmt.Sprintf(" --%s %s", f.Name, f.Value)
 		}
 	})
@@ -211,6 +212,9 @@ func (r *findRun) appendMeant(ctx context.Context, list []*choose.Chosen, arg st
 func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*choose.Chosen, err error) {
 	terms := r.terms(patterns)
 	if len(r.snapshots) > 0 {
+		if r.last > 0 {
+			return nil, errors.New("--latest goes with no --snapshot")
+		}
 		if _, err := call(ctx, r.app, api.Completeness, terms); err != nil {
 			return nil, err
 		}
@@ -237,10 +241,8 @@ func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*ch
 		list = nil
 		r.Widen(ctx, site)
 		var others api.Others
-		for info, err := range r.list(ctx, site, req, r.readable(&others)) {
-			if err != nil {
-				return err
-			}
+		selected, err := r.selectAt(ctx, site, req, r.readable(&others))
+		for _, info := range selected {
 			list = append(list, choose.Open(info, "/", r.listersFirst(site, &info), r.warn))
 		}
 		if others.Stay {
@@ -248,11 +250,7 @@ func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*ch
 		} else if len(others.Sites) > 0 {
 			r.warn(leftOut(site.Name, others))
 		}
-		return nil
-	})
-	slices.SortFunc(list, func(x, y *choose.Chosen) int {
-		a, b := &x.Snapshot, &y.Snapshot
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset), a.Compare(b))
+		return err
 	})
 	return list, err
 }

@@ -18,19 +18,42 @@ import (
 
 func forgetCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "forget ID...",
+		Use:   "forget {ID... | --host PATTERN}",
 		Short: "Put snapshots in the trash, at every site",
 		Long: `Put snapshots in the trash. They are hidden at once, and can be undeleted for the
 site's trash period. Their space is reclaimed once every site has let go of them.
 Those that the floor needs stay in the trash for up to a year, unless you run "trash empty".
 
 If one of the snapshots is unknown, held or locked, none is forgotten. To expire
-snapshots by age, see "meshvault policy".`,
-		Args: cobra.MinimumNArgs(1),
+snapshots by age, see "meshvault policy".
+
+` + selectionHelp + ` Those that are held or locked are left
+out. It only says how many are selected, until you add --yes.`,
+		Example: `  meshvault forget 4f2a 77c1
+  meshvault forget --host 'test-*' --before 2026-01-01 --yes`,
+		Args: cobra.ArbitraryArgs,
 	}
-	pick := addPickFlags(cmd)
+	pick := addPickFlags(a, cmd)
+	yes := cmd.Flags().Bool("yes", false, "forget the snapshots that the options select")
 	dryRun := cmd.Flags().BoolP("dry-run", "n", false, "only show what would be put in the trash")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		args, err := pick.specs(cmd.Context(), args, func(list []api.SnapshotInfo) ([]api.SnapshotInfo, error) {
+			selected := len(list)
+			list = slices.DeleteFunc(list, func(s api.SnapshotInfo) bool { return s.Held || !s.LockedUntil.IsZero() })
+			switch {
+			case len(list) == 0:
+				return nil, errors.New("every snapshot that matches is held or locked")
+			case len(list) < selected:
+				a.messages.Printf("Leaving out %s that a hold or a lock keeps.", text.Count(selected-len(list), "snapshot"))
+			}
+			if !*yes && !*dryRun {
+				return nil, errUnconfirmed("forget " + describeSelection(list))
+			}
+			return list, nil
+		})
+		if err != nil {
+			return err
+		}
 		if *dryRun {
 			return previewForget(cmd.Context(), a, pick, args)
 		}
@@ -44,9 +67,12 @@ snapshots by age, see "meshvault policy".`,
 }
 
 func previewForget(ctx context.Context, a *app, pick *picker, specs []string) error {
-	var preview *api.ForgetPreview
-	if err := pick.withIDs(ctx, a, specs, func(site *client.Site, ids *api.IDs) (err error) {
-		preview, err = client.Call(ctx, site, api.PreviewForget, ids)
+	preview := &api.ForgetPreview{Snapshots: []api.Brief{}, Emptied: []string{}}
+	if err := pick.withIDs(ctx, a, specs, func(site *client.Site, ids *api.IDs) error {
+		part, err := client.Call(ctx, site, api.PreviewForget, ids)
+		if err == nil {
+			preview.Snapshots, preview.Emptied = append(preview.Snapshots, part.Snapshots...), append(preview.Emptied, part.Emptied...)
+		}
 		return err
 	}); err != nil {
 		return err
@@ -73,35 +99,45 @@ func printBriefs(a *app, snapshots []api.Brief) error {
 	return table.Flush()
 }
 
-// picker finds the snapshots that an operator names.
-type picker struct{ host, dataset, machine string }
+// picker finds the snapshots that an operator names or selects.
+type picker struct {
+	*snapshotFilter
+	// many lets a command take more snapshots than one call does, although it may then stop half way.
+	many bool
+}
 
-func addPickFlags(cmd *cobra.Command) *picker {
-	p := &picker{}
-	cmd.Flags().StringVar(&p.host, "host", "", "the `host` whose snapshot \"latest\" means")
-	cmd.Flags().StringVar(&p.dataset, "dataset", "", "the `dataset` whose snapshot \"latest\" means")
-	cmd.Flags().StringVar(&p.machine, "machine", "", "the `ID` of the machine whose snapshot \"latest\" means, for a host that was cloned")
+func addPickFlags(a *app, cmd *cobra.Command) *picker {
+	p := &picker{snapshotFilter: newSnapshotFilter(a, cmd)}
+	p.addLatest()
 	return p
 }
 
-func (p *picker) latestRequest() (req api.LatestRequest, err error) {
-	if req, err = amongDatasets(p.host, p.dataset); err != nil || p.machine == "" {
-		return req, err
+// specs returns the arguments, or if there are none the IDs of the selection, after approve has seen and narrowed that.
+func (p *picker) specs(ctx context.Context, args []string, approve func([]api.SnapshotInfo) ([]api.SnapshotInfo, error)) ([]string, error) {
+	if selects, err := p.selects(args); !selects || err != nil {
+		return args, err
 	}
-	if req.Machine, err = record.ParseMachine(p.machine); err != nil {
-		return req, fmt.Errorf("--machine: %w", err)
+	list, _, err := p.selection(ctx)
+	if err == nil && approve != nil {
+		list, err = approve(list)
 	}
-	return req, nil
+	for i := range list {
+		args = append(args, list[i].ID.String())
+	}
+	p.many = true
+	return args, err
 }
 
 // change finds the snapshots and then applies a method to their IDs, at the first site that knows of them.
-func change[Resp any](ctx context.Context, a *app, p *picker, specs []string, method rpc.Method[api.IDs, Resp]) (ids []record.ID, resp *Resp, err error) {
-	err = p.withIDs(ctx, a, specs, func(site *client.Site, found *api.IDs) (err error) {
-		ids = found.IDs
-		resp, err = client.ChangeSnapshots(ctx, site, method, found)
+func change[Resp any](ctx context.Context, a *app, p *picker, specs []string, method rpc.Method[api.IDs, Resp]) (ids []record.ID, replies []*Resp, err error) {
+	err = p.withIDs(ctx, a, specs, func(site *client.Site, found *api.IDs) error {
+		resp, err := client.ChangeSnapshots(ctx, site, method, found)
+		if err == nil {
+			ids, replies = append(ids, found.IDs...), append(replies, resp)
+		}
 		return err
 	})
-	return ids, resp, err
+	return ids, replies, err
 }
 
 // changed says what has been done to some snapshots.
@@ -116,12 +152,32 @@ func nameSnapshots(ids []record.ID) string {
 	return text.Count(len(ids), "snapshot")
 }
 
-// withIDs calls do at the first site that knows of the snapshots. It decides
-// once what "latest" means, so that a change of site cannot make that a second one.
+// withIDs calls do for the snapshots, in several batches if they are many.
 func (p *picker) withIDs(ctx context.Context, a *app, specs []string, do func(*client.Site, *api.IDs) error) error {
+	if !p.many {
+		return p.withBatch(ctx, a, specs, do)
+	}
+	done := 0
+	for batch := range slices.Chunk(specs, selectionBatch) {
+		if err := p.withBatch(ctx, a, batch, do); err != nil && done > 0 {
+			return fmt.Errorf("stopped after %d of %d snapshots: %w", done, len(specs), err)
+		} else if err != nil {
+			return err
+		}
+		done += len(batch)
+	}
+	return nil
+}
+
+// selectionBatch is how many snapshots of a selection one call changes. Backups wait for each call's entry in the log.
+const selectionBatch = 1000
+
+// withBatch calls do at the first site that knows of the snapshots. It decides
+// once what "latest" means, so that a change of site cannot make that a second one.
+func (p *picker) withBatch(ctx context.Context, a *app, specs []string, do func(*client.Site, *api.IDs) error) error {
 	prefixes, sites := slices.Compact(slices.Sorted(slices.Values(specs))), a.failover("")
 	if i := slices.Index(prefixes, api.Latest); i >= 0 {
-		if p.host == "" {
+		if p.snapshotFilter == nil || p.hostName == "" {
 			return errors.New(`"latest" needs --host here, and means a listed snapshot: see "meshvault snapshots" and "meshvault trash" for IDs`)
 		}
 		req, err := p.latestRequest()

@@ -37,7 +37,17 @@ func tokenCommand(a *app) *cobra.Command {
 	add := grantCommand(a, "add NAME --out FILE", "Write a token with which new hosts enrol themselves", &req, 7*24*time.Hour)
 	add.Long = `Write a token for an unattended roll-out. Until it expires, any number of hosts can
 run "meshvault enrol --profile FILE --out PROFILE", at any site. It can't read or
-write backups, and can't take the name of a host that the site knows.`
+write backups, and can't take the name of a host that the site knows.
+
+With --reenrol it is for the day after an attack. It lists the hosts that match --hosts and are
+revoked now, enrols each of those once and no other, and lasts a day at most. Whoever has it can
+read their backups, so hand it only to clean machines.`
+	add.Flags().BoolVar(&req.Again, "reenrol", false, "let the revoked hosts enrol again, and no new ones")
+	add.PreRun = func(cmd *cobra.Command, _ []string) {
+		if req.Again && !cmd.Flags().Changed("valid") {
+			req.Lifetime = api.AgainLifetime
+		}
+	}
 	add.Flags().StringVar(&req.Scope, "hosts", "*", "the `pattern` of the names that it may enrol")
 	return groupCommand("token", "Let hosts enrol themselves", add)
 }
@@ -109,13 +119,19 @@ already, nothing changes, so a provisioning script can run this every time.`
 		out := cmd.Flag("out").Value.String()
 		if old, ok := profileOf(out, trust.Host, args[0]); ok {
 			// A script may have deleted the token after its first run.
-			if token, err := a.profile(); err != nil || sameMesh(token, old) {
+			if token, err := a.profile(); err != nil || sameMesh(token, old) && !replaces(token, old) {
 				return reportGrant(a, old, out, "Kept")
 			}
 		}
 		return grant(cmd, args)
 	}
 	return cmd
+}
+
+// replaces reports whether a token is one that enrols hosts again, and has not written the profile.
+func replaces(token, old *config.Profile) bool {
+	id := token.Credentials.Identity()
+	return id.Scope == trust.Listed && old.Credentials.Identity().Token != id.Key
 }
 
 func groupCommand(name, short string, subcommands ...*cobra.Command) *cobra.Command {
@@ -181,6 +197,9 @@ func grant(ctx context.Context, a *app, req *api.IssueRequest, out string) (*con
 	}
 	if resp.Others > 0 {
 		a.messages.Printf("%s %s also has %s; see meshvault credential list %[1]s %[2]s", req.Role, req.Name, text.Count(resp.Others, "older credential"))
+	}
+	if len(resp.Hosts) > 0 {
+		a.messages.Printf("This token opens the backups of %s", nameHosts(resp.Hosts, true))
 	}
 	profile, err := adopt(own, key, resp, a.siteName)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -12,12 +13,14 @@ import (
 )
 
 func holdCommand(a *app) *cobra.Command {
-	var remove, lastGood bool
+	var remove, lastGood, yes bool
 	cmd := &cobra.Command{
-		Use:   "hold [--remove] ID...",
+		Use:   "hold [--remove] {ID... | --host PATTERN}",
 		Short: "Keep snapshots from expiring",
 		Long: `Keep snapshots from being forgotten or expired by a policy, at every site, until
 the hold is removed. A snapshot in the trash is undeleted too.
+
+` + selectionHelp + ` To remove their holds, add --yes too.
 
 With --last-good and --host PATTERN, and no ID, it holds the last good snapshot of each job of those hosts.
 If some can't be had, the others are held, and the exit code is 1.
@@ -27,17 +30,31 @@ If some can't be had, the others are held, and the exit code is 1.
   meshvault hold --host 'web-*' --last-good`,
 		Args: cobra.ArbitraryArgs,
 	}
-	pick := addPickFlags(cmd)
+	pick := addPickFlags(a, cmd)
+	cmd.Flags().BoolVar(&yes, "yes", false, "remove the holds on the snapshots that the options select")
 	cmd.Flags().BoolVar(&remove, "remove", false, "remove the holds instead")
 	cmd.Flags().BoolVar(&lastGood, "last-good", false, lastGoodHelp)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		switch {
-		case lastGood && (remove || pick.host == "" || len(args) > 1 || len(args) == 1 && args[0] != api.Latest):
-			return errors.New(`--last-good takes --host, such as --host '*', and neither an ID nor --remove`)
+		case lastGood && (remove || pick.hostName == "" || pick.last > 0 || len(args) > 1 || len(args) == 1 && args[0] != api.Latest):
+			return errors.New(`--last-good takes --host, such as --host '*', and no ID, --latest or --remove`)
 		case lastGood:
 			return holdLastGood(cmd.Context(), a, pick)
-		case len(args) == 0:
-			return errors.New("name the snapshots by their IDs, or give --last-good and --host")
+		}
+		args, err := pick.specs(cmd.Context(), args, func(list []api.SnapshotInfo) ([]api.SnapshotInfo, error) {
+			if !remove {
+				return list, nil
+			}
+			if list = slices.DeleteFunc(list, func(s api.SnapshotInfo) bool { return !s.Held }); len(list) == 0 {
+				return nil, errors.New("no snapshot that matches is held")
+			} else if !yes {
+				return nil, errUnconfirmed("remove the holds on " + describeSelection(list))
+			}
+			return list, nil
+		})
+		switch {
+		case err != nil:
+			return err
 		case remove:
 			return unhold(cmd.Context(), a, pick, args)
 		}
@@ -60,6 +77,7 @@ func holdLastGood(ctx context.Context, a *app, pick *picker) error {
 	for _, found := range each {
 		ids, taken = append(ids, found.ID.String()), append(taken, found.SnapshotInfo)
 	}
+	pick.many = true
 	err = keep(ctx, a, pick, ids, api.Hold, "Holding %s.")
 	if missed != nil {
 		return exit.With(exit.Failed, errors.Join(missed, err))
@@ -68,9 +86,13 @@ func holdLastGood(ctx context.Context, a *app, pick *picker) error {
 }
 
 func unhold(ctx context.Context, a *app, pick *picker, specs []string) error {
-	ids, resp, err := change(ctx, a, pick, specs, api.Unhold)
+	ids, replies, err := change(ctx, a, pick, specs, api.Unhold)
 	if err != nil {
 		return err
+	}
+	var resp api.Unheld
+	for _, reply := range replies {
+		resp.NotHeld = append(resp.NotHeld, reply.NotHeld...)
 	}
 	if len(resp.NotHeld) > 0 {
 		a.messages.Printf("warning: this site knows of no hold on %s; one that it has yet to hear of will stay", nameSnapshots(resp.NotHeld))

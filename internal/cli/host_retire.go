@@ -115,6 +115,7 @@ func (a *app) retire(ctx context.Context, hosts []string, terms api.Retirement, 
 	if _, err := ask(ctx, a, api.PlanPolicies, &api.PlanRequest{Host: hosts[0], Dataset: "/", Retiring: &terms}); err != nil {
 		return err
 	}
+	a.messages.Printf("Revoking %s", nameHosts(hosts, false))
 	if _, err := a.revokeHosts(ctx, hosts); err != nil {
 		return err
 	}

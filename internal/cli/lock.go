@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -31,36 +32,58 @@ func parseLockLength(value string) (time.Duration, error) {
 func lockCommand(a *app) *cobra.Command {
 	var req api.LockRequest
 	cmd := &cobra.Command{
-		Use:   "lock ID... --for DURATION",
+		Use:   "lock {ID... | --host PATTERN} --for DURATION",
 		Short: "Keep snapshots for a time that nobody can shorten",
 		Long: `Keep snapshots at every site for a time from now. Until then no administrator, policy or
 recovery kit can expire them. A lock can be lengthened, and never shortened or removed.
 A snapshot in the trash is undeleted too.
 
+` + selectionHelp + ` It only says how many are selected,
+until you add --yes.
+
 ` + aloneHelp,
-		Example: "  meshvault lock 4f2a 77c1 --for 7y",
-		Args:    cobra.MinimumNArgs(1),
+		Example: `  meshvault lock 4f2a 77c1 --for 7y
+  meshvault lock --host 'ledger-*' --latest 1 --for 7y --yes`,
+		Args: cobra.ArbitraryArgs,
 	}
-	pick := addPickFlags(cmd)
+	pick := addPickFlags(a, cmd)
+	yes := cmd.Flags().Bool("yes", false, "lock the snapshots that the options select")
 	cmd.Flags().Func("for", "lock for this `duration`, such as 7y, 30d or 12h; m means minutes", func(value string) (err error) {
 		req.For, err = parseLockLength(value)
 		return err
 	})
 	require(cmd, "for")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var locked *api.Locked
-		err := pick.withIDs(cmd.Context(), a, args, func(site *client.Site, found *api.IDs) (err error) {
-			req.IDs = found.IDs
-			locked, err = client.Call(cmd.Context(), site, api.Lock, &req)
+		args, err := pick.specs(cmd.Context(), args, func(list []api.SnapshotInfo) ([]api.SnapshotInfo, error) {
+			if !*yes {
+				return nil, errUnconfirmed(fmt.Sprintf("lock, for %s that nobody can shorten, %s", config.Duration(req.For), describeSelection(list)))
+			}
+			return list, nil
+		})
+		if err != nil {
 			return err
+		}
+		var ids []record.ID
+		var kept []*api.Kept
+		var until time.Time
+		err = pick.withIDs(cmd.Context(), a, args, func(site *client.Site, found *api.IDs) error {
+			req.IDs = found.IDs
+			locked, err := client.Call(cmd.Context(), site, api.Lock, &req)
+			if err != nil {
+				return err
+			}
+			if ids, kept = append(ids, found.IDs...), append(kept, &locked.Kept); until.IsZero() || locked.Until.Before(until) {
+				until = locked.Until
+			}
+			return nil
 		})
 		if err == nil {
-			err = a.result(map[string]any{"ids": req.IDs, "locked_until": locked.Until}, "Locked %s until at least %s.", nameSnapshots(req.IDs), text.Time(locked.Until))
+			err = a.result(map[string]any{"ids": ids, "locked_until": until}, "Locked %s until at least %s.", nameSnapshots(ids), text.Time(until))
 		}
 		if err != nil {
 			return err
 		}
-		return checkKept(&locked.Kept)
+		return checkKept(kept...)
 	}
 	return cmd
 }

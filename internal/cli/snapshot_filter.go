@@ -27,6 +27,7 @@ type snapshotFilter struct {
 	*app
 	hostName, dataset, machine, before string
 	tags, paths                        []string
+	last                               uint
 	set                                *pflag.FlagSet
 }
 

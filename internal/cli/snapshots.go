@@ -21,7 +21,6 @@ import (
 
 func snapshotsCommand(a *app) *cobra.Command {
 	var among *snapshotFilter
-	var last uint
 	var everywhere bool
 	cmd := &cobra.Command{
 		Use:   "snapshots [ID...]",
@@ -54,13 +53,13 @@ A host that has had several machines also shows which one made the snapshot.`,
 			if list, err = named(list, ids, &req); err != nil {
 				return err
 			}
-			kept := newest(list, last)
+			kept := newest(list, among.last)
 			a.warnOfJobsLeftOut(list, kept)
 			return a.printSnapshots(kept)
 		},
 	}
 	among = newSnapshotFilter(a, cmd)
-	cmd.Flags().UintVar(&last, "latest", 0, "only the newest `n` of each dataset")
+	among.addLatest()
 	cmd.Flags().BoolVar(&everywhere, "everywhere", false, "join the lists of all sites, of which placement rules may give each only a share")
 	return cmd
 }
@@ -207,13 +206,7 @@ func newest(list []*snapshotJSON, n uint) []*snapshotJSON {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset))
 	}
 	slices.SortFunc(list, func(a, b *snapshotJSON) int { return cmp.Or(byDataset(a, b), byOrder(a, b)) })
-	kept := []*snapshotJSON{}
-	for i, s := range list {
-		if n == 0 || n >= uint(len(list)-i) || byDataset(s, list[i+int(n)]) != 0 {
-			kept = append(kept, s)
-		}
-	}
-	return kept
+	return lastOfEach(list, n, byDataset)
 }
 
 func (a *app) printSnapshots(list []*snapshotJSON) error {

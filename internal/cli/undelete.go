@@ -45,10 +45,14 @@ func keep(ctx context.Context, a *app, pick *picker, specs []string, method rpc.
 	if err != nil {
 		return err
 	}
-	return checkKept(kept)
+	return checkKept(kept...)
 }
 
-func checkKept(kept *api.Kept) error {
+func checkKept(parts ...*api.Kept) error {
+	var kept api.Kept
+	for _, part := range parts {
+		kept.Lost, kept.Coming, kept.Alone = append(kept.Lost, part.Lost...), append(kept.Coming, part.Coming...), kept.Alone || part.Alone
+	}
 	switch {
 	case len(kept.Lost) > 0:
 		return fmt.Errorf("no site is known to have the whole of %s, so it can't be restored; see `meshvault site lost`", nameSnapshots(kept.Lost))

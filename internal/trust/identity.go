@@ -28,7 +28,7 @@ const (
 	Restorer Role = "restorer"
 	Viewer   Role = "viewer"
 	Host     Role = "host"
-	// Token may only enrol hosts that the mesh doesn't know yet.
+	// Token may only enrol hosts that the mesh doesn't know yet, or revoked ones that it lists.
 	Token Role = "token"
 )
 

@@ -10,6 +10,9 @@ import (
 // A release that knows no scopes refuses that as an unknown role, where it would ignore one more field.
 const scopedPrefix = "scoped-"
 
+// Listed is the Scope of a token that enrols only the revoked hosts that the register lists for it. As a pattern it matches no name.
+const Listed = "/revoked"
+
 // MayHaveScope reports whether an operator of the role can be confined to some hosts.
 func (r Role) MayHaveScope() bool { return r == Viewer || r == Restorer }
 

@@ -5,7 +5,9 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -91,4 +93,90 @@ func TestARetiredHostEndsAcrossACut(t *testing.T) {
 	w.awaitOnly(b, held, fresh)
 	w.run(a, "undelete", stays)
 	w.awaitOnly(a, held, stays, fresh)
+}
+
+func TestCommandsShareOneWayToSelectSnapshots(t *testing.T) {
+	t.Parallel()
+	w := startWith(t, mesh.Config{Sites: 2})
+	w.change(1 << 10)
+	a, b := w.Sites[0], w.Sites[1]
+	var old, newest []string
+	for _, host := range []string{"web-1", "web-2"} {
+		old = append(old, w.saveAs(a, w.Profile, "--host", host))
+		newest = append(newest, w.saveAs(a, w.Profile, "--host", host))
+	}
+	other := w.saveAs(a, w.Profile, "--host", "db", "--wait-for", "all")
+	takes := func(want []string, args ...string) {
+		t.Helper()
+		var reply struct{ IDs []string }
+		if w.check(a.Ask(w.ctx, &reply, args...)); !slices.Equal(slices.Sorted(slices.Values(reply.IDs)), slices.Sorted(slices.Values(want))) {
+			t.Errorf("%q took %v, want %v", args, reply.IDs, want)
+		}
+	}
+	w.refused(a, "select them with --host", "forget", "--latest", "1", "--yes")
+	w.refused(a, "select them with --host", "forget", "--host", "", "--yes")
+	w.refused(a, "--dataset", "forget", "--host", "*", "--dataset", "", "--yes")
+	w.refused(a, "above 0", "forget", "--host", "*", "--latest", "0", "--yes")
+	w.refused(a, "no snapshot matches", "forget", "--host", "*", "--before", "2001-01-01", "--yes")
+	w.refused(a, "forget 4 snapshots of 2 hosts", "forget", "--host", "web-*")
+	w.refused(a, "2 snapshots of 2 hosts", "lock", "--host", "web-*", "--latest", "1", "--for", "1h")
+
+	takes(newest, "export", "--host", "web-*", "--latest", "1", "--to", t.TempDir())
+	if found, _ := w.say(0, "find", "*", "--host", "web-*", "--latest", "1"); strings.Count(found, "(web-") != 2 || !strings.Contains(found, newest[0][:8]) {
+		t.Errorf("find searched the wrong snapshots:\n%s", found)
+	}
+	takes(newest, "hold", "--host", "web-*", "--latest", "1")
+	takes(newest[:1], "lock", "--host", "web-1", "--latest", "1", "--for", "1h", "--yes")
+	takes(old, "forget", "--host", "web-*", "--yes")
+	w.refused(a, "remove the holds on 2 snapshots", "hold", "--remove", "--host", "*")
+	takes(newest, "hold", "--remove", "--host", "*", "--yes")
+	takes(newest[1:], "forget", "--host", "web-*", "--yes")
+	w.awaitOnly(b, newest[0], other)
+}
+
+func TestOneTokenEnrolsTheRevokedHostsAgain(t *testing.T) {
+	w, a, b, network := startCuttable(t)
+	first, profiles := w.grant("token", "add", "first"), map[string]string{}
+	enrol := func(exit int, site *mesh.Site, token, host, out string) {
+		t.Helper()
+		harness.Exits(t, exit, site, nil, "enrol", host, "--profile", token, "--out", out)
+	}
+	elsewhere := func() string { return filepath.Join(t.TempDir(), "profile") }
+	for _, host := range []string{"web-1", "web-2", "web-3", "web-gone", "db"} {
+		profiles[host] = elsewhere()
+		enrol(0, a, first, host, profiles[host])
+	}
+	saved := w.saveAs(a, profiles["web-1"])
+	w.saveAs(a, w.Profile, "--host", "web-1", "--wait-for", "all")
+	w.run(a, "host", "retire", "web-gone", "--keep", "1y")
+
+	w.refused(a, "would revoke 4 hosts", "credential", "revoke", "host", "web-*")
+	w.refused(a, "no revoked host", "token", "add", "early", "--reenrol", "--out", elsewhere())
+	w.run(a, "credential", "revoke", "host", "web-*", "--yes")
+	harness.Exits(t, 12, a, nil, "snapshots", "--profile", profiles["web-2"])
+	w.refused(a, "a day at most", "token", "add", "long", "--reenrol", "--valid", "25h", "--out", elsewhere())
+	token := elsewhere()
+	_, said := w.say(0, "token", "add", "clean", "--reenrol", "--out", token)
+	w.contains(said, "3 hosts: web-1 web-2 web-3\n")
+	w.eventually("the token to arrive", func() bool { return strings.Contains(string(w.run(b, "credential", "list", "token")), "clean") })
+
+	network.Partition(b.Index)
+	for range 2 { // A script may be run again.
+		enrol(0, b, token, "web-1", profiles["web-1"])
+	}
+	w.contains(string(w.run(b, "snapshots", "--profile", profiles["web-1"])), saved)
+	w.saveAs(a, profiles["web-1"]) // Site a has yet to hear of the enrolment.
+	w.run(a, "credential", "revoke", "host", "db")
+	for _, host := range []string{"web-1", "web-gone", "web-new", "db"} {
+		enrol(12, b, token, host, elsewhere())
+	}
+	enrol(12, a, token, "db", elsewhere())
+	twin := elsewhere()
+	enrol(0, a, token, "web-2", profiles["web-2"])
+	enrol(0, b, token, "web-2", twin)
+	network.Heal()
+	w.eventually("two uses for one name to contest each other", func() bool {
+		return a.Ask(w.ctx, nil, "snapshots", "--profile", twin) != nil && b.Ask(w.ctx, nil, "snapshots", "--profile", profiles["web-2"]) != nil
+	})
+	w.saveAs(a, profiles["web-1"])
 }

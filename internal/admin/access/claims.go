@@ -69,9 +69,13 @@ func (reg Register) claim(tx kv.Tx, c api.Credential) error {
 	} else if b := rebuild.StatusOf(reg.Catalog.Mesh, tx); b.Stage == rebuild.Replaying || b.Stage == rebuild.Syncing && b.Returned {
 		cl.Forgot = c.Issued
 	}
+	return reg.addClaim(tx, c.Name, cl)
+}
+
+func (reg Register) addClaim(tx kv.Tx, name string, cl claim) error {
 	value := kv.Encode(cl)
 	digest := sha256.Sum256(value)
-	return settings.Set(reg.Catalog.Log, tx, claimsTopic, fmt.Sprintf("%s/%x", c.Name, digest[:16]), value)
+	return settings.Set(reg.Catalog.Log, tx, claimsTopic, fmt.Sprintf("%s/%x", name, digest[:16]), value)
 }
 
 // checkUnused refuses a name that has ever had a credential, even a revoked one, or a snapshot.
@@ -137,7 +141,13 @@ func (reg Register) rival(r kv.Reader, c api.Credential) (_ claim, contested boo
 	hasClaim := func(key trust.Fingerprint) bool {
 		return slices.ContainsFunc(claims, func(cl claim) bool { return cl.Key == key })
 	}
-	contests := func(cl claim) bool { return !cl.allows(c) && !reg.has(r, overruledTopic, cl.Key+"/"+c.Key) }
+	contests := func(cl claim) bool {
+		if cl.allows(c) || reg.has(r, overruledTopic, cl.Key+"/"+c.Key) {
+			return false
+		}
+		former, _ := formerKeys(r, c)
+		return !slices.Contains(former, cl.Key)
+	}
 	if i := slices.IndexFunc(claims, contests); i >= 0 {
 		return claims[i], true
 	}

@@ -25,6 +25,9 @@ type entering struct {
 	By *api.Issuer
 	// Sole refuses a key that was issued under another role or name, since revocations go by the key's first issuer.
 	Sole bool
+	// Lists are the revoked hosts that a token may enrol again. Again says that such a token asks.
+	Lists []string `cbor:",omitzero" format:"6"`
+	Again bool     `cbor:",omitzero" format:"6"`
 }
 
 // admit refuses a credential that may not be entered, and records its issuer. It returns its entry, if it has one.
@@ -89,8 +92,12 @@ func (reg Register) issue() consensus.Command[entering, rpc.Empty] {
 			err = errNameUsed(c.Name)
 		case registered && c.Token != "": // The audit log knows a repeat only as its caller's last entry, and many hosts share a token.
 			return reg.storeCertificate(tx, c)
+		case !registered && req.Again:
+			err = reg.claimAgain(tx, c)
 		case !registered && c.Role == trust.Host:
 			err = reg.claim(tx, c)
+		case !registered:
+			err = reg.listAgain(tx, c.Key, req.Lists)
 		}
 		if err == nil && !registered {
 			err = reg.store(tx, keyOf(c), c)

@@ -79,9 +79,21 @@ func (s *Service) issue(ctx context.Context, req *api.IssueRequest) (*api.IssueR
 	if caller.Role == trust.Token {
 		c.Token = caller.Key
 	}
-	by := &api.Issuer{Who: caller.String(), Key: caller.Key, Signer: caller.Issuer}
+	change := entering{By: &api.Issuer{Who: caller.String(), Key: caller.Key, Signer: caller.Issuer}, Sole: true, Again: caller.Scope == trust.Listed}
+	if req.Again {
+		if err := s.group.Read(ctx, func(r kv.Reader) (err error) {
+			change.Lists, err = s.register.revokedHosts(r, req.Scope)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		c.Scope = trust.Listed
+	}
 	return s.sign(ctx, issueAction, c, req.PublicKey, func(c api.Credential, event audit.Event) (*rpc.Empty, error) {
-		return s.register.issue().Propose(ctx, s.group, &entering{Credential: c, Event: &event, By: by, Sole: true})
+		if change.Credential, change.Event = c, &event; req.Again {
+			event.Entry.Detail += ": " + strings.Join(change.Lists, ", ")
+		}
+		return s.register.issue().Propose(ctx, s.group, &change)
 	})
 }
 
@@ -89,10 +101,11 @@ func (s *Service) issue(ctx context.Context, req *api.IssueRequest) (*api.IssueR
 func hostExpiry(now time.Time) time.Time { return now.Add(api.HostLifetime).Truncate(24 * time.Hour) }
 
 func checkIssue(caller trust.Identity, req *api.IssueRequest) error {
-	if caller.Role == trust.Token {
-		if !glob.Match(caller.Scope, req.Name) || req.Role != trust.Host {
-			return rpc.Errorf(rpc.Denied, "%s enrols only hosts whose names match %q", caller, caller.Scope)
-		}
+	if caller.Role == trust.Token && (req.Role != trust.Host || caller.Scope != trust.Listed && !glob.Match(caller.Scope, req.Name)) {
+		return rpc.Errorf(rpc.Denied, "%s enrols only hosts whose names match %q", caller, caller.Scope)
+	}
+	if req.Again && (req.Role != trust.Token || req.Lifetime > api.AgainLifetime) {
+		return rpc.Errorf(rpc.Invalid, "only a token enrols hosts again, and since that opens their backups it is valid for a day at most")
 	}
 	limit := maxOperatorLifetime
 	if req.Role == trust.Token {
@@ -154,7 +167,7 @@ func (s *Service) sign(ctx context.Context, action string, c api.Credential, pub
 	}
 	resp := &api.IssueResponse{Chain: chain}
 	s.group.Look(func(r kv.Reader) {
-		resp.Sites = s.register.Catalog.Mesh.Addresses(r)
+		resp.Sites, resp.Hosts = s.register.Catalog.Mesh.Addresses(r), listedFor(r, c.Key)
 		for other := range s.register.Credentials(r, c.Role, c.Name, "") {
 			if other.Key != c.Key && s.register.State(r, other, time.Now()) == api.CredentialValid {
 				resp.Others++

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/text"
+)
+
+const selectionHelp = `With no ID, --host PATTERN selects the snapshots that "meshvault snapshots" lists with the same
+--host, --dataset, --tag, --path, --machine, --before and --latest.`
+
+// addLatest adds the flag that narrows a selection to the newest snapshots.
+func (n *snapshotFilter) addLatest() {
+	n.set.UintVar(&n.last, "latest", 0, "only the newest `n` of each dataset")
+}
+
+// selects reports whether the flags are to say which snapshots are meant, since the arguments name none.
+func (n *snapshotFilter) selects(args []string) (bool, error) {
+	switch {
+	case n.set.Changed("latest") && (n.last == 0 || len(args) > 0):
+		return false, errors.New("--latest takes a number above 0, and no ID")
+	case len(args) > 0:
+		return false, nil
+	case n.hostName == "":
+		return false, errors.New(`name the snapshots by their IDs, or select them with --host, such as --host 'web-*' --latest 1`)
+	}
+	return true, refuseEmpty(n.set, "dataset")
+}
+
+// selection returns the snapshots that the flags select, and the site that has listed them.
+func (n *snapshotFilter) selection(ctx context.Context) (list []api.SnapshotInfo, at *client.Site, _ error) {
+	req, err := n.latestRequest()
+	if err != nil {
+		return nil, nil, err
+	}
+	err = n.preferComplete(func(site *client.Site, complete bool) (err error) {
+		var others api.Others
+		how := n.readable(&others)
+		at, how.complete = site, complete
+		if list, err = n.selectAt(ctx, site, req, how); err == nil && others.Stay {
+			return fmt.Errorf("%w; leave out --site to select those too", leftOut(site.Name, others))
+		} else if len(others.Sites) > 0 {
+			n.warn(leftOut(site.Name, others))
+		}
+		return err
+	})
+	if err == nil && len(list) == 0 {
+		err = errors.New("no snapshot matches: see `meshvault snapshots`")
+	}
+	return list, at, err
+}
+
+// selectAt returns the snapshots at a site that match req and --latest, each dataset's together and oldest first.
+func (n *snapshotFilter) selectAt(ctx context.Context, site *client.Site, req api.LatestRequest, how listing) (list []api.SnapshotInfo, _ error) {
+	for info, err := range n.list(ctx, site, req, how) {
+		if err != nil {
+			return nil, err
+		}
+		list = append(list, info)
+	}
+	byDataset := func(a, b api.SnapshotInfo) int {
+		return cmp.Or(cmp.Compare(a.Snapshot.Host, b.Snapshot.Host), cmp.Compare(a.Snapshot.Dataset, b.Snapshot.Dataset))
+	}
+	slices.SortFunc(list, func(a, b api.SnapshotInfo) int { return cmp.Or(byDataset(a, b), a.Compare(&b)) })
+	return lastOfEach(list, n.last, byDataset), nil
+}
+
+// lastOfEach returns the last n of each run of a list that compares as equal, or all if n is zero.
+func lastOfEach[T any](list []T, n uint, compare func(a, b T) int) []T {
+	kept := []T{}
+	for i, item := range list {
+		if n == 0 || n >= uint(len(list)-i) || compare(item, list[i+int(n)]) != 0 {
+			kept = append(kept, item)
+		}
+	}
+	return kept
+}
+
+// describeSelection counts a selection's snapshots and hosts.
+func describeSelection(list []api.SnapshotInfo) string {
+	var hosts []string
+	for i := range list {
+		hosts = append(hosts, list[i].Snapshot.Host)
+	}
+	return text.Count(len(list), "snapshot") + " of " + nameHosts(slices.Compact(hosts), false)
+}
+
+// errUnconfirmed stops a command that would do something to many, and that can't be undone.
+func errUnconfirmed(what string) error {
+	return fmt.Errorf("this would %s. Nothing has been done: add --yes to go ahead", what)
+}
