@@ -31,6 +31,8 @@ type CompletenessRequest struct {
 type Caveat struct {
 	// Rebuilding says why they are incomplete. It is empty if they are not.
 	Rebuilding string
+	// Searches says that the site serves Search to this caller.
+	Searches bool `cbor:",omitzero"`
 }
 
 // LatestRequest says among which snapshots to choose. A field that is empty matches all.

@@ -34,7 +34,11 @@ type findRun struct {
 	*chooser
 	snapshots        []string
 	long, ignoreCase bool
-	oldest, newest   string
+	trash            bool
+	// atNodes says that the site does the searching, and trashed which of the snapshots are in its trash.
+	atNodes        bool
+	trashed        map[record.ID]bool
+	oldest, newest string
 	// missed names the jobs whose latest snapshots can't be had. The others are searched all the same.
 	missed error
 }
@@ -46,8 +50,12 @@ func findCommand(a *app) *cobra.Command {
 		Short: "Search snapshots for files by name",
 		Long: `Search snapshots for files by name. A pattern may match anywhere in a path unless it
 begins with "/", "**" stands for any number of folders, and a folder's match covers all in it.
-"-s latest" searches the newest snapshot of every job that matches the options.`,
+"-s latest" searches the newest snapshot of every job that matches the options.
+
+For an operator, all nodes of the site share the search, and slow it down while backups or
+transfers run. Matches are printed as they come. "--latest 1" searches only each dataset's newest.`,
 		Example: `  meshvault find --host web1 'invoice-*.pdf'
+  meshvault find --trash --json 'passwords.xlsx'
   meshvault find -l -s latest -H web1 '/etc/**/*.conf'`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -58,6 +66,7 @@ begins with "/", "**" stands for any number of folders, and a folder's match cov
 	r.addLatest()
 	flags := cmd.Flags()
 	flags.StringArrayVarP(&r.snapshots, "snapshot", "s", nil, "search only this `snapshot`; may be repeated")
+	flags.BoolVar(&r.trash, "trash", false, "search the snapshots in the trash too")
 	flags.BoolVarP(&r.long, "long", "l", false, "show modes, owners, sizes and times")
 	flags.BoolVarP(&r.ignoreCase, "ignore-case", "i", false, "match letters of either case")
 	flags.StringVarP(&r.oldest, "oldest", "O", "", "only files modified at this `time` or later")
@@ -86,36 +95,27 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	if err != nil {
 		return err
 	}
-	hits := 0
-	for i, s := range snapshots {
-		src := s.Src
-		// Unless the patterns say where to look, a dataset's first snapshot is read
-		// whole, and so is one that turns out to differ much from the one before.
-		if anywhere {
-			whole := func(ctx context.Context) chunk.Map {
-				return fetch.Ahead(ctx, s.Site, s.ID, "/", manifest.DepthFolders)
-			}
-			if i == 0 || unrelated(&snapshots[i-1].Snapshot, &s.Snapshot) {
-				src = fetch.Chain{whole(ctx), src}
-			} else if s.Site.Distant() {
-				src = fetch.OnceWide(src, whole)
-			}
-		}
-		matches := 0
-		err := finder.Search(ctx, src, s.Snapshot.Root, func(m browse.Match) error {
-			if outside(m) {
-				return nil
-			}
-			matches++
-			return r.print(s, m, hits == 0, matches == 1)
-		})
-		if matches > 0 && r.json && err == nil {
-			_, err = fmt.Fprintf(r.stdout, "],\"hits\":%d}\n", matches)
-		}
-		hits += min(matches, 1)
+	hits, unsearched := 0, []string{}
+	for step, err := range r.steps(ctx, snapshots, patterns) {
 		if err != nil {
+			return err
+		}
+		s := snapshots[step.index]
+		search := step.replay
+		if step.Searched == nil {
+			search = func(visit func(browse.Match) error) error {
+				return finder.Search(ctx, sourceFor(ctx, snapshots, step.index, anywhere), s.Snapshot.Root, visit)
+			}
+		} else if step.Problem != "" {
+			unsearched = append(unsearched, s.ID.Short()+": "+step.Problem)
+		}
+		matches, err := r.printMatches(s, hits == 0, outside, search)
+		if hits += min(matches, 1); err != nil {
 			return fmt.Errorf("snapshot %s: %w", s.ID.Short(), err)
 		}
+	}
+	if len(unsearched) > 0 {
+		r.missed = errors.Join(r.missed, fmt.Errorf("%s could not be searched, such as %s; try another --site", text.Count(len(unsearched), "snapshot"), unsearched[0]))
 	}
 	if partial := slices.DeleteFunc(slices.Clone(snapshots), func(s *choose.Chosen) bool { return s.Snapshot.Omitted == 0 }); len(partial) > 0 {
 		r.messages.Printf("warning: the backup could not read everything in %s, such as %s, so there may have been more",
@@ -132,11 +132,41 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	return cmp.Or(err, r.missed)
 }
 
+// printMatches prints what a search of one snapshot finds, and returns how much that is.
+func (r *findRun) printMatches(s *choose.Chosen, first bool, outside func(browse.Match) bool, search func(func(browse.Match) error) error) (matches int, _ error) {
+	err := search(func(m browse.Match) error {
+		if outside(m) {
+			return nil
+		}
+		matches++
+		return r.print(s, m, first, matches == 1)
+	})
+	if matches > 0 && r.json && err == nil {
+		_, err = fmt.Fprintf(r.stdout, "],\"hits\":%d}\n", matches)
+	}
+	return matches, err
+}
+
+// sourceFor returns where to read the i-th snapshot. Unless the patterns say where to look, a dataset's
+// first snapshot is read whole, and so is one that turns out to differ much from the one before.
+func sourceFor(ctx context.Context, snapshots []*choose.Chosen, i int, anywhere bool) chunk.Source {
+	s := snapshots[i]
+	whole := func(ctx context.Context) chunk.Map { return fetch.Ahead(ctx, s.Site, s.ID, "/", manifest.DepthFolders) }
+	switch {
+	case !anywhere:
+	case i == 0 || unrelated(&snapshots[i-1].Snapshot, &s.Snapshot):
+		return fetch.Chain{whole(ctx), s.Src}
+	case s.Site.Distant():
+		return fetch.OnceWide(s.Src, whole)
+	}
+	return s.Src
+}
+
 // terms describes the search for the audit log.
 func (r *findRun) terms(patterns []string) *api.CompletenessRequest {
 	terms := fmt.Sprintf("%q", patterns)
 	r.set.Visit(func(f *pflag.Flag) {
-		if slices.Contains([]string{"host", "dataset", "machine", "tag", "path", "before", "latest", "snapshot"}, f.Name) {
+		if slices.Contains([]string{"host", "dataset", "machine", "tag", "path", "before", "latest", "trash", "snapshot"}, f.Name) {
 			terms += fmt.Sprintf(" --%s %s", f.Name, f.Value)
 		}
 	})
@@ -212,8 +242,8 @@ func (r *findRun) appendMeant(ctx context.Context, list []*choose.Chosen, arg st
 func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*choose.Chosen, err error) {
 	terms := r.terms(patterns)
 	if len(r.snapshots) > 0 {
-		if r.last > 0 {
-			return nil, errors.New("--latest goes with no --snapshot")
+		if r.last > 0 || r.trash {
+			return nil, errors.New("--latest and --trash go with no --snapshot")
 		}
 		if _, err := call(ctx, r.app, api.Completeness, terms); err != nil {
 			return nil, err
@@ -235,13 +265,19 @@ func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*ch
 		return nil, err
 	}
 	err = r.preferComplete(func(site *client.Site, complete bool) error {
-		if err := checkComplete(ctx, site, terms); err != nil && (complete || rpc.CodeOf(err) != rpc.Rebuilding) {
+		caveat, err := client.Call(ctx, site, api.Completeness, terms)
+		if err != nil {
 			return err
+		} else if caveat.Rebuilding != "" && complete {
+			return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Rebuilding)
 		}
-		list = nil
+		list, r.atNodes = nil, caveat.Searches
 		r.Widen(ctx, site)
 		var others api.Others
 		selected, err := r.selectAt(ctx, site, req, r.readable(&others))
+		if err == nil && r.trash {
+			selected, err = r.withTrash(ctx, site, req, selected)
+		}
 		for _, info := range selected {
 			list = append(list, choose.Open(info, "/", r.listersFirst(site, &info), r.warn))
 		}
@@ -262,18 +298,27 @@ func (r *findRun) print(s *choose.Chosen, m browse.Match, firstSnapshot, firstMa
 	case r.json && firstMatch:
 		host, _ := json.Marshal(s.Snapshot.Host) // A string always encodes.
 		dataset, _ := json.Marshal(s.Snapshot.Dataset)
-		_, err = fmt.Fprintf(r.stdout, `%s{"snapshot":"%s","host":%s,"dataset":%s,"matches":[`,
-			map[bool]string{true: "[", false: ","}[firstSnapshot], s.ID, host, dataset)
+		_, err = fmt.Fprintf(r.stdout, `%s{"snapshot":"%s","host":%s,"dataset":%s,"in_trash":%t,"matches":[`,
+			map[bool]string{true: "[", false: ","}[firstSnapshot], s.ID, host, dataset, r.trashed[s.ID])
 	case r.json:
 		_, err = io.WriteString(r.stdout, ",")
 	case firstMatch:
-		err = r.printf("in %s (%s, %s, %s):", s.ID.Short(), s.Snapshot.Host, s.Snapshot.Dataset, text.Time(s.Snapshot.Time))
+		err = r.printf("in %s (%s, %s, %s%s):", s.ID.Short(), s.Snapshot.Host, s.Snapshot.Dataset, text.Time(s.Snapshot.Time),
+			map[bool]string{true: ", in the trash"}[r.trashed[s.ID]])
 	}
 	if r.json {
-		return cmp.Or(err, r.printJSON(describeEntry(m.Path, m.Entry)))
+		return cmp.Or(err, r.printJSON(matchJSON{describeEntry(m.Path, m.Entry), s.Snapshot.Host, s.Snapshot.Dataset, s.ID}))
 	}
 	if m.Carried != nil && !r.long {
 		r.messages.Printf("warning: %s in %s: %s", m.Path, s.ID.Short(), browse.DescribeCarry(m.Carried))
 	}
 	return cmp.Or(err, r.printEntry(m.Path, m.Entry, r.long))
+}
+
+// matchJSON is an entry that says where it is, so that a script needs nothing around it.
+type matchJSON struct {
+	entryJSON
+	Host     string    `json:"host"`
+	Dataset  string    `json:"dataset"`
+	Snapshot record.ID `json:"snapshot"`
 }

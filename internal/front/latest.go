@@ -6,6 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -16,6 +17,7 @@ func (f *front) completeness(ctx context.Context, _ *api.CompletenessRequest) (*
 	caveat := &api.Caveat{}
 	return caveat, f.Group.Read(ctx, func(r kv.Reader) error {
 		*caveat = f.caveat(r)
+		caveat.Searches = kv.Format(r) >= 6 && rpc.Caller(ctx).MayReadFiles()
 		return nil
 	})
 }

@@ -17,7 +17,7 @@ import (
 var withinScope = []string{
 	rpc.Ping.Path, rpc.EndRun.Path, api.Ping.Path, api.Completeness.Path, api.Status.Path, api.Nights.Path, api.ConsoleLink.Path,
 	api.Snapshots.Path, api.Resolve.Path, api.FindLatest.Path, api.ListJobs.Path, api.Trash.Path, api.Hurry.Path,
-	api.Renew.Path, api.End.Path, api.Read.Path, api.Prepare.Path, api.Ahead.Path,
+	api.Renew.Path, api.End.Path, api.Read.Path, api.Prepare.Path, api.Ahead.Path, api.Search.Path,
 	api.ListBuckets.Path, api.BucketPoints.Path,
 	api.Report.Path, api.Usage.Path, api.ListHosts.Path, api.ListRuns.Path, api.CentralJobs.Path,
 }

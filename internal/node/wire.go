@@ -27,6 +27,7 @@ import (
 	"github.com/meshvault/meshvault/internal/observe/console"
 	"github.com/meshvault/meshvault/internal/observe/metrics"
 	"github.com/meshvault/meshvault/internal/observe/report"
+	"github.com/meshvault/meshvault/internal/observe/search"
 	"github.com/meshvault/meshvault/internal/observe/status"
 	"github.com/meshvault/meshvault/internal/observe/testrestore"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -162,8 +163,10 @@ func (n *node) wire() error {
 	})
 	n.run(morning.Run)
 	(&placement.Service{Group: group, Catalog: cat, Gossip: links, Chunks: chunks.Lenient, Sites: morning.Sites}).Serve(mux)
+	finder := &search.Service{Group: group, Snapshots: cat.Snapshots, Nodes: chunks.Conclusive.Nodes(), Busy: chunks.Activity.Busy}
+	finder.Serve(mux)
 	recordSignOuts, err := console.Serve(console.Config{
-		Catalog: cat, Group: group, Chunks: chunks.Lenient, Report: morning, Fleet: hosts, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Dir: n.dir, Log: log,
+		Catalog: cat, Group: group, Chunks: chunks.Lenient, Report: morning, Fleet: hosts, Search: finder, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Dir: n.dir, Log: log,
 	})
 	if err != nil {
 		return err

@@ -111,6 +111,9 @@ func TestAScopeHoldsForEveryCallAndPage(t *testing.T) {
 
 		api.BucketPoints.Path: errOf(api.BucketPoints.Call(w.ctx, client, addr, &api.BucketPointsRequest{Bucket: api.NamedBucket{Host: "payroll", Name: "logs"}})),
 	}
+	if found, err := api.Search.Call(w.ctx, client, addr, &api.SearchRequest{Patterns: [][]byte{{'*'}}, Snapshots: []record.ID{other}}); err == nil && found.Results[0].Root.IsZero() && len(found.Results[0].Matches) == 0 {
+		byID[api.Search.Path] = rpc.Errorf(rpc.NotFound, "%s", found.Results[0].Problem)
+	}
 	namesNoHost := []string{rpc.Ping.Path, rpc.EndRun.Path, api.Ping.Path, api.Completeness.Path, api.Nights.Path, api.ConsoleLink.Path, api.End.Path}
 	lists := []string{
 		api.Status.Path, api.Snapshots.Path, api.FindLatest.Path, api.ListJobs.Path, api.Trash.Path, api.ListBuckets.Path,
@@ -137,7 +140,7 @@ func TestAScopeHoldsForEveryCallAndPage(t *testing.T) {
 	}
 
 	browser, node := w.signIn(desk), a.Nodes[0]
-	for _, page := range []string{"/", "/hosts", "/jobs", "/runs", "/dataset?host=files-1&name=default", "/browse?id=" + ids["files-1"]} {
+	for _, page := range []string{"/", "/hosts", "/jobs", "/runs", "/find?q=*", "/dataset?host=files-1&name=default", "/browse?id=" + ids["files-1"]} {
 		text := browser.ask(http.StatusOK, http.MethodGet, at(node, page))
 		w.contains(text, "files-1")
 		hidden(page, text)

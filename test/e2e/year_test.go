@@ -5,6 +5,7 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -179,4 +180,62 @@ func TestOneTokenEnrolsTheRevokedHostsAgain(t *testing.T) {
 		return a.Ask(w.ctx, nil, "snapshots", "--profile", twin) != nil && b.Ask(w.ctx, nil, "snapshots", "--profile", profiles["web-2"]) != nil
 	})
 	w.saveAs(a, profiles["web-1"])
+}
+
+func TestTheFleetIsSearchedAtItsNodes(t *testing.T) {
+	t.Parallel()
+	w := startWith(t, mesh.Config{Sites: 2})
+	a, b := w.Sites[0], w.Sites[1]
+	w.shell(`mkdir d many; echo x >"d/leak$(printf '\377').txt"; ln -s elsewhere d/leak-link`)
+	host := w.grant("host", "add", "web")
+	trashed, old := w.saveAs(a, host), w.saveAs(a, host)
+	// One reply can't hold these names.
+	w.shell(`rm d/leak*.txt; cd many; mkdir -p $(printf '%0200d/' 1 2 3 4 5 6 7 8 9 10 11 12); cd 0*/0*/0*/0*/0*/0*/0*/0*/0*/0*/0*/0*; seq 2000 | xargs touch`)
+	newest := w.saveAs(a, host)
+	other := w.saveAs(a, w.Profile, "--host", "db", "--wait-for", "all")
+	find := func(site *mesh.Site, args ...string) string {
+		return string(harness.Exits(t, 0, site, nil, append([]string{"find"}, args...)...).Stdout)
+	}
+	for _, pattern := range []string{"leak*", "*"} { // A host's profile searches on its own machine.
+		if atNodes, alone := find(a, pattern, "--host", "web"), find(a, pattern, "--profile", host); atNodes != alone || !strings.Contains(alone, "elsewhere") {
+			t.Errorf("for %s the nodes found\n%.2000s\nand the host\n%.2000s", pattern, atNodes, alone)
+		}
+	}
+	w.run(a, "forget", trashed)
+	w.awaitOnly(a, old, newest, other)
+	kill(a.Nodes...)
+	kill(b.Nodes[0])
+	searches := func() int { return strings.Count(string(w.run(b, "audit")), "snapshots/search") }
+	before := searches()
+	for args, want := range map[string][]string{"leak*.txt": {old}, "leak*.txt --trash": {trashed, old}, "leak* --latest 1": {other, newest}} {
+		var found []struct {
+			InTrash bool `json:"in_trash"`
+			Matches []struct{ Host, Dataset, Snapshot string }
+		}
+		w.check(json.Unmarshal([]byte(find(b, strings.Fields(args)...)), &found))
+		var got []string
+		for _, s := range found {
+			if got = append(got, s.Matches[0].Snapshot); s.InTrash != (s.Matches[0].Snapshot == trashed) || s.Matches[0].Host == "" {
+				t.Errorf("find %s gave %+v", args, s)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("find %s found %v, want %v", args, got, want)
+		}
+	}
+	if n := searches() - before; n != 3 {
+		t.Errorf("three searches left %d entries", n)
+	}
+
+	signIn := func(profile string) *visitor {
+		browser, link := w.visitor(profile, false), struct{ URLs []string }{}
+		w.check(b.Ask(w.ctx, &link, "console", "--profile", profile))
+		browser.ask(http.StatusOK, http.MethodPost, link.URLs[0])
+		return browser
+	}
+	viewer, page := filepath.Join(t.TempDir(), "viewer"), at(b.Nodes[1], "/find?q=LEAK*.txt&older=on")
+	w.run(b, "operator", "add", "vera", "--role", "viewer", "--out", viewer)
+	w.contains(signIn(w.Profile).ask(http.StatusOK, http.MethodGet, page), trashed[:8], "in the trash", old[:8])
+	signIn(viewer).ask(http.StatusForbidden, http.MethodGet, page)
+	harness.Exits(t, 12, b, nil, "find", "*", "--profile", viewer)
 }

@@ -51,15 +51,18 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 			return err
 		}
 		if onlySearches(ctx, call) {
-			return l.recordSearch(ctx, "")
+			return l.RecordSearch(ctx, "")
 		}
 		return l.RecordRead(ctx, id)
+	}
+	if req, ok := call.Body.(*api.SearchRequest); ok {
+		return l.searchAtNode(ctx, req, handle)
 	}
 	if req, ok := call.Body.(*api.CompletenessRequest); ok && req.Search != "" && role != trust.Viewer {
 		if err := handle(); err != nil {
 			return err
 		}
-		return l.recordSearch(ctx, req.Search)
+		return l.RecordSearch(ctx, req.Search)
 	}
 	if req, ok := call.Body.(api.Audited); ok && (role != trust.Host && role != trust.Node || !req.Audit().Routine) {
 		return l.recordChange(ctx, req.Audit(), call, handle)

@@ -42,10 +42,10 @@ func allNodes(encoded [][]byte) bool {
 	return err == nil && !slices.ContainsFunc(blocks, func(b block.Block) bool { return slices.ContainsFunc(b.Chunks, isData) })
 }
 
-// recordSearch notes that the caller in ctx is searching snapshots. The first call of a run writes the entry.
+// RecordSearch notes that the caller in ctx is searching snapshots. The first call of a run writes the entry.
 // terms are what the caller says that it looks for, and where. They may name files, so they are sealed.
 // They may name those of a host with a fence, so a mesh that has one keeps none.
-func (l *Log) recordSearch(ctx context.Context, terms string) error {
+func (l *Log) RecordSearch(ctx context.Context, terms string) error {
 	purpose := rpc.PurposeOf(ctx)
 	read := seenRead{key: rpc.Caller(ctx).Key, purpose: purpose}
 	if l.reads.has(read) {
@@ -63,4 +63,15 @@ func (l *Log) recordSearch(ctx context.Context, terms string) error {
 	}
 	l.reads.add(read)
 	return nil
+}
+
+// searchAtNode runs a part of a search, once the log has its entry.
+func (l *Log) searchAtNode(ctx context.Context, req *api.SearchRequest, handle func() error) error {
+	if err := l.vetAfresh(ctx); err != nil {
+		return err
+	}
+	if err := l.RecordSearch(ctx, fmt.Sprintf("%q", req.Patterns)); err != nil {
+		return err
+	}
+	return handle()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/fleet"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/observe/report"
+	"github.com/meshvault/meshvault/internal/observe/search"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -37,6 +38,7 @@ type Config struct {
 	Chunks *store.Reader
 	Report *report.Service
 	Fleet  *fleet.Service
+	Search *search.Service
 	Audit  *audit.Log
 	// Check refuses a credential that was revoked.
 	Check func(trust.Identity) error
@@ -85,6 +87,7 @@ func Serve(config Config) (run func(context.Context), err error) {
 		"GET /hosts":         c.signedIn(upToDate(c.hosts)),
 		"GET /jobs":          c.signedIn(upToDate(c.jobs)),
 		"GET /runs":          c.signedIn(upToDate(c.runs)),
+		"GET /find":          c.signedIn(upToDate(c.search)),
 		"GET /dataset":       c.signedIn(upToDate(c.dataset)),
 		"GET /browse":        c.signedIn(upToDate(c.browse)),
 		"GET /download":      c.signedIn(upToDate(c.download)),

@@ -50,7 +50,7 @@ func parseTemplates() templates {
 		"sentence": func(s string) string { return strings.ToUpper(s[:min(1, len(s))]) + s[min(1, len(s)):] },
 	}).ParseFS(assets, "pages/layout.html"))
 	pages := templates{}
-	for _, name := range []string{"login", "notice", "overview", "outline", "hosts", "jobs", "runs", "dataset", "browse"} {
+	for _, name := range []string{"login", "notice", "overview", "outline", "hosts", "jobs", "runs", "find", "dataset", "browse"} {
 		pages[name] = template.Must(template.Must(layout.Clone()).ParseFS(assets, "pages/"+name+".html"))
 	}
 	return pages
