@@ -37,7 +37,7 @@ A request for remains names chunks and no host.
 
 The first plan was to store what `HideNames` gives a viewer. But a client skips the check of such a record against its ID. So a stored record is abridged to the root instead, as one with too many sources always has been, and everything that reads sources from the manifest already worked.
 
-Two things did not. A site that can't read the manifest offers such a snapshot for any `--path`, and with placement it never gets the manifest, so its guess now gives way to a keeper's answer. And the test for two datasets with a stream of the same name went by the listed paths.
+Three things did not. `restore latest:PATH` refused as soon as the dataset had a newer job with other sources, which seemed to have left the path out. It now guesses the sources from the manifest, and believes a guess that has the job's hash. A site that can't read the manifest offers such a snapshot for any `--path`, and with placement it never gets the manifest, so its guess now gives way to a keeper's answer. And the test for two datasets with a stream of the same name went by the listed paths.
 
 The cost is that `snapshots` shows `/`. An agent's job also can't tell that a virtual machine's last snapshot lacked a disk, and takes the safe course.
 

@@ -159,6 +159,22 @@ func TestNoContentOrNameCrossesAFence(t *testing.T) {
 	f.clean()
 }
 
+func TestLatestFindsAPathAmongTheJobsOfAFencedHost(t *testing.T) {
+	f := startFenced(t)
+	f.write([]byte("kept"))
+	id, other, stream := f.roamingBackup().ID, t.TempDir(), func(dataset string) {
+		f.roams(0, "backup", "--host", "web", "--dataset", dataset, "--stdin-from-command", "--stdin-filename", "dump", "--", "echo", dataset)
+	}
+	for _, name := range []string{"saved", "left.tmp"} {
+		f.check(os.WriteFile(filepath.Join(other, name), nil, 0o600))
+	}
+	f.roams(0, "backup", other, "--host", "web", "--exclude", "*.tmp")
+	stream("one")
+	stream("two")
+	f.restoresLatest(f.branch, id)
+	f.contains(f.roams(1, "dump", "latest", "--host", "web", "/dump"), "several datasets")
+}
+
 func TestAHostRefusesASiteThatHasLostTheFence(t *testing.T) {
 	t.Parallel()
 	w := startWith(t, mesh.Config{Sites: 3, Trash: "0s", Env: []string{"GOGC=off"}})

@@ -141,6 +141,9 @@ func (p *pathSearch) next(ctx context.Context, narrow func(*api.LatestRequest)) 
 	if err != nil {
 		return nil, err
 	}
+	if p.full != "/" && !ByID(p.arg) {
+		next.recoverSources(ctx)
+	}
 	p.first = cmp.Or(p.first, next)
 	depth := p.depth
 	if p.best != nil { // It is unlikely to be read.
