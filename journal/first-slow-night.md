@@ -34,7 +34,7 @@ Other machines loaded the host during the runs before, so only their bytes compa
 borg was not run on this fleet again. Its figures are [those of seed 1](packed-data.md#first-figures).
 
 On eight busy cores the mixed fleet at seed 5309 took 403, 395 and 398 MB, in turn with 411, 403 and 419 for 0cc2512b. It took 20.0, 15.7 and 13.0 s, against 13.9, 13.0 and 13.6.
-In the two slow runs the last commit came after 14.7 and 12.5 s. I take that for the machine's load of about 200, and did not confirm it. borg took 61.8 s and 864 MB.
+In the two slow runs the last commit came after 14.7 and 12.5 s. That was the machine's load of about 200: on 32 idle cores, at seed 6211, it took 13.3, 13.9 and 12.9 s, in turn with 13.0, 15.3 and 12.8. borg took 61.8 s and 864 MB.
 **The aim of 0.8 can't be met on this fleet:** 50 of the 56 MB that a site fetched in a smaller run were noise.
 
 The database's log took 9.07 MB with `--steady` on less busy cores, at seed 1. So the earlier 18 to 20 MB came from the load and from links that had just slowed.
