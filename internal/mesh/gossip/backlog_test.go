@@ -64,24 +64,32 @@ func TestCommitsPassABacklogOfRecords(t *testing.T) {
 	})
 }
 
-func TestASiteThatReplaysAHistoryTakesItInFewTurns(t *testing.T) {
+func TestASiteThatIsRebuiltTakesRecordsInFewTurns(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		const history = 5000
+		const records = 4000
 		m := startSlow(t, 400*time.Microsecond, "a", "wiped")
 		origin, wiped := m.Sites[0], m.Sites[1]
 		m.Spread(wiped.Commit("first", time.Now()))
-		if _, err := commits(origin.Catalog).Propose(t.Context(), origin.Leader().Group, new(history)); err != nil {
-			t.Fatal(err)
-		}
-		last := origin.Commit("last", time.Now())
-		wiped.Wipe(0)
-		wiped.Restart(0)
-		wiped.Eventually("the last record has come", func() (known bool) {
-			_, known = wiped.Lookup(last)
-			return known
-		})
-		if entries := wiped.Leader().Group.Applied(); entries > history/150 {
-			t.Errorf("it took %d entries", entries)
+		for _, stage := range []struct {
+			name        string
+			begin       func()
+			leastInTurn uint64
+		}{{"its replay", func() { wiped.Wipe(0); wiped.Restart(0) }, 130}, {"its fetching", func() {}, 80}} {
+			m.Cut(wiped, origin)
+			if _, err := commits(origin.Catalog).Propose(t.Context(), origin.Leader().Group, new(records)); err != nil {
+				t.Fatal(err)
+			}
+			last := origin.Commit("last", time.Now())
+			stage.begin()
+			before := wiped.Leader().Group.Applied()
+			m.Heal()
+			wiped.Eventually("the last record has come", func() (known bool) {
+				_, known = wiped.Lookup(last)
+				return known
+			})
+			if entries := wiped.Leader().Group.Applied() - before; entries > records/stage.leastInTurn {
+				t.Errorf("during %s they took %d entries", stage.name, entries)
+			}
 		}
 	})
 }

@@ -30,8 +30,8 @@ const freshBytes = 8 << 10
 
 var backlog = &consensus.Bulk{Least: freshBytes, Most: 128 << 10}
 
-// A site that has lost its history fetches nothing until it has read all of that again. So it takes each batch whole, although
-// its commits then wait for some tens of milliseconds. Where processors are short, a turn takes about as long for a small part.
+// A site that is rebuilt after a loss fetches nothing until it has read the history, and is not done until it has read the newest records.
+// So it takes each batch whole, although its commits then wait for some tens of milliseconds. Where processors are short, a turn takes about as long for a small part.
 var replay = &consensus.Bulk{Least: 2 * backlog.Most, Most: 2 * backlog.Most}
 
 func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
@@ -157,7 +157,7 @@ func (g *Gossip) receiveBacklog(ctx context.Context, intake *Intake) (problem st
 	defer g.backlogTurn.Release(1)
 	kind := backlog
 	g.config.Group.Look(func(r kv.Reader) {
-		if rebuild.LostHistory(r) {
+		if rebuild.IsAfterLoss(r) {
 			kind = replay
 		}
 	})

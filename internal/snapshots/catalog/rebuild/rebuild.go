@@ -57,6 +57,12 @@ func Start(mesh members.Mesh, w ledger.Appender, tx kv.Tx, b Beginning) {
 // IsUnderWay reports whether a rebuild is at any of its stages.
 func IsUnderWay(r kv.Reader) bool { return table.LoadRebuild(r) != nil }
 
+// IsAfterLoss is IsUnderWay at a site that is known to have run before.
+func IsAfterLoss(r kv.Reader) bool {
+	b := table.LoadRebuild(r)
+	return b != nil && b.Returned
+}
+
 // IsReplaying reports whether the catalog may be only part of a history that no site ever acted on.
 func IsReplaying(r kv.Reader) bool { return table.LoadRebuild(r).Replaying() || !members.Introduced(r) }
 
@@ -72,9 +78,6 @@ func LacksHistory(r kv.Reader) bool {
 		return g.Whole && g.Eventful && !ledger.Holds(r, have.All())
 	})
 }
-
-// LostHistory is LacksHistory at a site that is known to have run before.
-func LostHistory(r kv.Reader) bool { return LacksHistory(r) && table.LoadRebuild(r).Returned }
 
 // LacksSettings reports whether the site is replaying, and has yet to get all of any site's summary.
 func LacksSettings(r kv.Reader) bool {
