@@ -431,6 +431,7 @@
 
 ## internal/mesh/expiry
 
+- [`gc` waited for the upkeep of the catalog's logs](gc-waits-for-the-upkeep-of-logs.md)
 - [While one link is down, `site retire --force` retires the running site with the longest trash period, and its trash is lost](broken-link-ends-the-long-trash.md)
 - [A snapshot that `hold` undeleted got no seven days, if a node crashed during the command](crash-in-hold-loses-the-reprieve.md)
 - [A `forget` that moved to another site between its two calls could exit 0 and forget nothing](forget-exits-0-at-a-site-that-lacks-it.md)
@@ -809,6 +810,7 @@
 
 ## internal/snapshots/catalog
 
+- [A site was unhealthy for a snapshot in the trash that it had never had](held-on-its-way-counts-as-lost.md)
 - [A retired site gives up snapshots that its new policy keeps, if a link came back for a moment before it returned](brief-contact-hides-expiry-from-changed-policy.md)
 - [After all sites were rolled back, a checkpoint freed a dataset's last whole snapshot](checkpoint-frees-last-snapshot.md)
 - [A retired site frees the last copies of snapshots that its own policy keeps, if the others have freed a thousand snapshots before it returns](checkpoint-hides-expiry-from-changed-policy.md)
@@ -879,6 +881,8 @@
 
 ## internal/snapshots/collect
 
+- [Thousands of lost snapshots made each `gc` take a minute, and held up commits](lost-snapshots-slow-each-collection.md)
+- [An operator's wait was counted by two nodes' clocks](gc-compares-two-clocks.md)
 - [Two followers that could not reach each other stopped all collection](broken-link-stops-gc.md)
 - [A bucket that was in use kept the remains of lost packs, so a drain never ended](busy-bucket-keeps-remains-and-stops-drain.md)
 - [A collection could copy one chunk twice](collection-copied-a-chunk-twice.md)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +12,9 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -156,6 +159,34 @@ func TestChangesThatAreReadAtAnotherSiteShareTheirRoundTrips(t *testing.T) {
 		broken, err := order.follow(t.Context(), w, nil)
 		if took := time.Since(began); err != nil || len(broken) > 0 || len(visited) != len(there.Map)/65*64 || took > 10*time.Second {
 			t.Errorf("it visited %d of %d chunks in %v, and found %d trees broken: %v", len(visited), len(there.Map), took, len(broken), err)
+		}
+	})
+}
+
+func TestAMarkDoesNotWalkAgainABacklogWhoseManifestsHaveYetToCome(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const backlog = 3 * manifestLanes
+		_, sites := start(t, options{sites: 2})
+		a, b, garbage := sites[0], sites[1], fresh(1)
+		a.write(garbage)
+		a.leader().FetchManifest = func(ctx context.Context, _, _ record.ID) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		var walked atomic.Int64
+		a.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+			if e, is := call.Body.(*envelope[walkOrder]); is {
+				walked.Add(int64(len(e.Order.Trees) + len(e.Order.Changes)))
+			}
+			return meshtest.Refuse(settlePath)(ctx, call, handle)
+		})
+		var last *snapshot
+		for i := range backlog {
+			last = b.Save(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File(fmt.Sprint(i))}))
+		}
+		a.awaitPending(last)
+		if got := a.gc(); len(got.Blocked) == 0 || a.stored(garbage) == 0 || walked.Load() != backlog {
+			t.Errorf("it walked %d trees: %s", walked.Load(), got.Problem)
 		}
 	})
 }

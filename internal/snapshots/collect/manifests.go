@@ -123,6 +123,27 @@ func (f *fetcher) status(roots []treewalk.Root) (left []treewalk.Root, arrived t
 	return roots, f.arrived, f.progress
 }
 
+// partAwaited separates the roots whose manifests are still wanted, if those are so many that most have not been asked for.
+func (c *Collector) partAwaited(roots []treewalk.Root) (others, awaited []treewalk.Root) {
+	t := c.term.Load()
+	if t == nil {
+		return roots, nil
+	}
+	t.manifests.mu.Lock()
+	defer t.manifests.mu.Unlock()
+	for _, root := range roots {
+		if t.manifests.wanted[root.ID] {
+			awaited = append(awaited, root)
+		} else {
+			others = append(others, root)
+		}
+	}
+	if len(awaited) <= 2*manifestLanes {
+		return roots, nil
+	}
+	return others, awaited
+}
+
 // hasFinished reports whether manifests have come since a time, and no more are wanted.
 func (f *fetcher) hasFinished(since time.Time) bool {
 	f.mu.Lock()

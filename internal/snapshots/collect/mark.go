@@ -230,6 +230,9 @@ func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.
 		sites, far = union(sites, holders), partial
 	} else {
 		near = slices.DeleteFunc(slices.Clone(partial), func(root treewalk.Root) bool { return damaged[root.ID] })
+		if others, awaited := m.partAwaited(near); m.blockFor(awaited) { // Another walk would only find them absent again.
+			near = others
+		}
 		far = slices.DeleteFunc(partial, func(root treewalk.Root) bool { return !damaged[root.ID] })
 	}
 	near, err := m.markRoots(ctx, c, near, nil)
@@ -238,6 +241,20 @@ func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.
 	}
 	far, err = m.markRoots(ctx, c, far, sites)
 	return slices.Concat(near, far, trash), err
+}
+
+// blockFor halts the mark for those of the roots that another site can still supply, and reports whether there are any.
+func (m *marker) blockFor(roots []treewalk.Root) (blocked bool) {
+	m.Group.Look(func(r kv.Reader) {
+		lookup := m.Catalog.Snapshots.Lookups(r)
+		for _, root := range roots {
+			if e, _ := lookup(root.ID); e.Pending() && !e.Lost() {
+				m.block(e)
+				blocked = true
+			}
+		}
+	})
+	return blocked
 }
 
 // markRoots marks some of a cohort's roots, and returns those that lack part of their manifest. None is listed.
