@@ -137,7 +137,9 @@ func (t tx) writeDigest(batch *pebble.Batch, keys []string, at Position) {
 	next := digest{At: at, Sum: t.disk.digests.latest().Sum}
 	var unread []string
 	for _, key := range keys {
-		if old, known := t.hot.get([]byte(key), t.before); !known && key >= t.findFloor([]byte(key)).key {
+		if hash, noted := t.old[key]; noted {
+			next.Sum -= hash
+		} else if old, known := t.hot.get([]byte(key), t.before); !known && key >= t.findFloor([]byte(key)).key {
 			unread = append(unread, key)
 		} else if known && old.exists {
 			next.Sum -= hashRow([]byte(key), old.value)

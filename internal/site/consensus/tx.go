@@ -21,6 +21,10 @@ type tx struct {
 	touched touchedTables
 	// least has the least key that has been set in each table.
 	least map[string]string
+	// old has the hashes that some of the written rows had before, or zero if they are new. The digest need not read those again.
+	old map[string]uint64
+	// yielded is the last row of a scan.
+	yielded *row
 
 	// scanned lays written rows over the state for scans, and is never committed. It lacks
 	// the last writes of the keys in unscanned, where they are filed by their first scanGroup bytes.
@@ -41,7 +45,7 @@ func (d *disk) begin(before Position) tx {
 	return tx{
 		disk: d, hot: &d.hot, before: before, written: map[string]hotRow{}, touched: touchedTables{map[string]bool{}, map[bounds]bool{}},
 		least: map[string]string{}, scanned: scanned, unscanned: map[string][]string{}, stored: &seeker{from: d.db}, overlaid: &seeker{from: scanned},
-		own: &seeker{from: batchOnly{scanned}}, ahead: new(sync.WaitGroup), empty: new(sync.Map),
+		own: &seeker{from: batchOnly{scanned}}, ahead: new(sync.WaitGroup), empty: new(sync.Map), old: map[string]uint64{}, yielded: new(row),
 	}
 }
 
@@ -67,6 +71,14 @@ func (t tx) Set(key, value []byte) {
 	t.write(key, hotRow{value: slices.Clip(bytes.Clone(value)), exists: true})
 }
 
+// Insert implements kv.Inserter.
+func (t tx) Insert(key, value []byte) {
+	if _, again := t.written[string(key)]; !again {
+		t.old[string(key)] = 0
+	}
+	t.Set(key, value)
+}
+
 // Delete implements kv.Tx.
 func (t tx) Delete(key []byte) { t.write(key, hotRow{}) }
 
@@ -77,12 +89,19 @@ func (t tx) write(key []byte, row hotRow) {
 	if least, has := t.least[group]; row.exists && (!has || name < least) {
 		t.least[group] = name
 	}
+	if _, again := t.written[name]; !again && bytes.Equal(key, t.yielded.key) {
+		t.old[name] = hashRow(key, t.yielded.value)
+	}
 	t.written[name], t.unscanned[group] = row, append(t.unscanned[group], name)
 }
 
 // Scan implements kv.Reader.
 func (t tx) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
+	return func(show func(key, value []byte) bool) {
+		yield := func(key, value []byte) bool {
+			*t.yielded = row{key, value}
+			return show(key, value)
+		}
 		if isTable(lo, hi) && !t.touched.within(bounds{string(lo), string(hi)}) {
 			t.hot.tables.scan(t.stored, t.findFloor(lo), t.before, lo, hi)(yield)
 		} else {

@@ -57,6 +57,12 @@ func TestATxReadsItsOwnWritesAndKeepsTheDigest(t *testing.T) {
 				t.Fatalf("entry %d scans other rows from %q to %q", at, lo, hi)
 			case n == 2 && !sameRow(tx, model, k):
 				t.Fatalf("entry %d reads another row at %q", at, k)
+			case n == 3:
+				deleteSome(random, tx.Scan(lo, hi), tx, model)
+			case n == 4: // No earlier entry has written such a key.
+				k = append(k, 'z', byte(at))
+				kv.Insert(tx, k, v)
+				model.Set(k, v)
 			case n < []int{6, 12, 19}[at/3%3]: // Tables empty and fill again.
 				tx.Delete(k)
 				model.Delete(k)
@@ -88,4 +94,14 @@ func sameRow(a, b kv.Reader, key []byte) bool {
 	value, exists := a.Get(key)
 	other, also := b.Get(key)
 	return exists == also && slices.Equal(value, other)
+}
+
+// deleteSome deletes a quarter of the rows as they are scanned.
+func deleteSome(random *rand.Rand, rows iter.Seq2[[]byte, []byte], tx, model kv.Tx) {
+	for k := range rows {
+		if random.IntN(4) == 0 {
+			tx.Delete(k)
+			model.Delete(k)
+		}
+	}
 }

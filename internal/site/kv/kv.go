@@ -45,6 +45,18 @@ type Tx interface {
 	Delete(key []byte)
 }
 
+// Inserter is a Tx that can add a row more cheaply than it sets one.
+type Inserter interface{ Insert(key, value []byte) }
+
+// Insert is Set for a key that the state before tx can't have had, as when it includes the position of tx's entry.
+func Insert(tx Tx, key, value []byte) {
+	if quick, ok := tx.(Inserter); ok {
+		quick.Insert(key, value)
+	} else {
+		tx.Set(key, value)
+	}
+}
+
 // PrefixEnd returns the least key above all keys that start with prefix, or nil
 // if there is none.
 func PrefixEnd(prefix []byte) []byte {

@@ -162,7 +162,7 @@ func (e *edit) discard(p *Pack, i int) {
 	}
 	e.raise(s.Node, s.Stamp+1)
 	k := binary.BigEndian.AppendUint32(append(key(kindGarbage, s.Node, e.at), p.ID[:]...), s.Nonce)
-	kv.Store(e.tx, k, p.Name(i))
+	kv.Insert(e.tx, k, kv.Encode(p.Name(i)))
 }
 
 func (e *edit) raise(node uint64, to consensus.Position) consensus.Position {
