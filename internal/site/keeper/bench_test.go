@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -152,4 +153,32 @@ func BenchmarkLargeTable(b *testing.B) {
 		await(func() bool { return s.Nodes[i].Group.Applied() >= at })
 	})
 	use(1)
+}
+
+// BenchmarkDrop times the applier's work for a pack that is dropped, and for forgetting its shards. One pack in ten goes, 64 at a time.
+func BenchmarkDrop(b *testing.B) {
+	s := consensustest.Start(b, consensustest.Options{Nodes: 1, Dir: b.TempDir(), LogEntries: 100, Commands: append(packtable.Commands(), seed)})
+	g, ctx := s.Nodes[0].Group, b.Context()
+	check := func(_ any, err error) {
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	for first := uint64(0); first < 10*uint64(b.N); first += seedBatch {
+		check(seed.Propose(ctx, g, &seeding{first, g.Self().ID}))
+	}
+	var numbers []packtable.Number
+	for _, n := range rand.Perm(b.N) {
+		numbers = append(numbers, 10*uint64(n)+2)
+	}
+	for part := range slices.Chunk(numbers, 1024) {
+		check(packtable.Condemn.Propose(ctx, g, &part))
+	}
+	b.ResetTimer()
+	for i, part := range slices.Collect(slices.Chunk(numbers, 64)) {
+		check(packtable.Drop.Propose(ctx, g, &packtable.Dropping{Packs: part, Condemned: g.Applied()}))
+		for node := uint64(0); node < 12 && i%16 == 15; node++ {
+			check(packtable.Swept.Propose(ctx, g, &packtable.Mark{Node: 1<<62 + node, At: g.Applied()}))
+		}
+	}
 }
