@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -66,7 +67,7 @@ func digestOf(db *pebble.DB) digest {
 	var sum atomic.Uint64
 	var readers errgroup.Group
 	readers.SetLimit(runtime.GOMAXPROCS(0))
-	cuts := stateCuts(db)
+	cuts := stateCuts(db, 0)
 	for i := range len(cuts) - 1 {
 		readers.Go(func() error {
 			part, err := sumRows(db, cuts[i], cuts[i+1])
@@ -78,18 +79,32 @@ func digestOf(db *pebble.DB) digest {
 	return digest{At: appliedOf(reader{db}).Index, Sum: sum.Load()}
 }
 
-// stateCuts returns ascending keys, from stateStart to stateEnd, that cut the state where its files begin.
-func stateCuts(db *pebble.DB) [][]byte {
+// partBytes is about how much of a state's files each of its Parts has.
+const partBytes = 8 << 20
+
+// stateCuts returns ascending keys, from stateStart to stateEnd, that cut the state where its files begin, at least so many bytes apart.
+func stateCuts(db *pebble.DB, apart uint64) [][]byte {
 	levels, err := db.SSTables()
 	must(err)
-	cuts := [][]byte{[]byte(stateStart), []byte(stateEnd)}
-	for _, file := range slices.Concat(levels...) {
-		if first := file.Smallest.UserKey; string(first) > stateStart && string(first) < stateEnd {
-			cuts = append(cuts, first)
+	files := slices.Concat(levels...)
+	slices.SortFunc(files, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	cuts, size := [][]byte{[]byte(stateStart)}, uint64(0)
+	for _, file := range files {
+		if first := file.Smallest.UserKey; size >= apart && bytes.Compare(first, cuts[len(cuts)-1]) > 0 && string(first) < stateEnd {
+			cuts, size = append(cuts, first), 0
 		}
+		size += file.Size
 	}
-	slices.SortFunc(cuts, bytes.Compare)
-	return slices.CompactFunc(cuts, bytes.Equal)
+	return append(cuts, []byte(stateEnd))
+}
+
+// Parts returns all rows of a state that Look has shown, in ascending parts that can be read at the same time.
+func (g *Group) Parts(r kv.Reader) (parts []iter.Seq2[[]byte, []byte]) {
+	cuts := stateCuts(g.disk.db, partBytes)
+	for i := range len(cuts) - 1 {
+		parts = append(parts, r.Scan(cuts[i], cuts[i+1]))
+	}
+	return parts
 }
 
 func sumRows(db *pebble.DB, lo, hi []byte) (sum uint64, err error) {

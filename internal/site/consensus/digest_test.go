@@ -33,7 +33,7 @@ func TestADigestInPartsCountsEachRowOnce(t *testing.T) {
 	for key, value := range rows {
 		want += hashRow([]byte(key), []byte(value))
 	}
-	if got, parts := digestOf(d.db).Sum, len(stateCuts(d.db))-1; got != want || parts < 3 {
+	if got, parts := digestOf(d.db).Sum, len(stateCuts(d.db, 0))-1; got != want || parts < 3 {
 		t.Errorf("%d parts add up to %x, and the rows to %x", parts, got, want)
 	}
 }

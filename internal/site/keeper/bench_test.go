@@ -124,7 +124,7 @@ func BenchmarkLargeTable(b *testing.B) {
 	step("copy the state to a disk", func() {
 		s.Nodes[0].Group.Look(func(r kv.Reader) {
 			now := func(_ bool, work func() error) error { return work() }
-			file, err := statefile.Create(vfs.Default, filepath.Join(dir, "copies"), [32]byte{}, now, nil, r.Scan(nil, nil))
+			file, err := statefile.Create(vfs.Default, filepath.Join(dir, "copies"), [32]byte{}, now, nil, s.Nodes[0].Group.Parts(r)...)
 			check(err)
 			check(file.Append(nil, consensus.StampOf(r)))
 			b.Logf("the copy has %d MB", file.Written()/1e6)

@@ -279,7 +279,7 @@ func (o *ownCopy) begin(dir string) *file {
 		if kv.Format(r) >= 5 {
 			at = new(f.at.Position())
 		}
-		f.Writer, err = statefile.Create(o.FS, dir, o.Secret, turn, at, r.Scan(nil, nil))
+		f.Writer, err = statefile.Create(o.FS, dir, o.Secret, turn, at, o.Group.Parts(r)...)
 	})
 	if o.complain("can't copy the site's state to a disk", err); err != nil {
 		return nil

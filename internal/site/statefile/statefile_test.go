@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -45,12 +46,16 @@ func begin(t *testing.T, fs vfs.FS, dir string, seed uint64, rows int) *history 
 		r := h.row()
 		state[string(r.Key)] = string(r.Value)
 	}
+	var parts []iter.Seq2[[]byte, []byte]
+	for keys, count, i := slices.Sorted(maps.Keys(state)), 1+rows/100*4, 0; i < count; i++ {
+		parts = append(parts, func(yield func(_, _ []byte) bool) {
+			for _, key := range keys[len(keys)*i/count : len(keys)*(i+1)/count] {
+				yield([]byte(key), []byte(state[key]))
+			}
+		})
+	}
 	var err error
-	h.Writer, err = Create(fs, dir, secret, atOnce, nil, func(yield func(_, _ []byte) bool) {
-		for _, key := range slices.Sorted(maps.Keys(state)) {
-			yield([]byte(key), []byte(state[key]))
-		}
-	})
+	h.Writer, err = Create(fs, dir, secret, atOnce, nil, parts...)
 	must(t, err)
 	h.states = append(h.states, state)
 	return h

@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
@@ -19,8 +20,8 @@ import (
 const (
 	// baseRun is how much of a base one write and one sync carry.
 	baseRun = 16 << 20
-	// framesAhead is how many of its frames are made meanwhile.
-	framesAhead = 24
+	// Meanwhile up to mostParts of its parts are read, and framesAhead frames of each made.
+	mostParts, framesAhead = 6, 48
 	// A file is kept longer than its frames, by an eighth within these bounds. A write that
 	// lengthens no file needs no commit of the file system's journal, and so costs a spindle one seek.
 	leastAhead, mostAhead = 128 << 10, 1 << 20
@@ -52,60 +53,74 @@ type Writer struct {
 type Turn func(background bool, work func() error) error
 
 // Create writes a base to a new file in dir, whose parent must exist. Readers pass the file over until the first Append.
-// at is the state of the rows. It is nil before format 5, whose frames name it.
-func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, at *Position, rows iter.Seq2[[]byte, []byte]) (*Writer, error) {
+// There must be a part of the rows, and the parts must ascend. at is the state of the rows. It is nil before format 5, whose frames name it.
+func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, at *Position, parts ...iter.Seq2[[]byte, []byte]) (*Writer, error) {
 	var id fileID
 	_, _ = rand.Read(id[:]) // It never fails.
 	w := &Writer{fs: fs, path: fs.PathJoin(dir, hex.EncodeToString(id[:8])+suffix), sealer: newSealer(secret, id), turn: turn, at: at}
-	if err := w.addBase(rows); err != nil {
+	if err := w.addBase(parts); err != nil {
 		return nil, err
 	}
 	w.base = w.end + int64(len(w.pending)) // The first Append writes the rest.
 	return w, nil
 }
 
-// addBase reads, compresses and writes at the same time, since a site's first commit waits for it.
-func (w *Writer) addBase(rows iter.Seq2[[]byte, []byte]) (err error) {
-	compressed := make(chan chan []byte, framesAhead)
-	writing, failed := errgroup.WithContext(context.Background())
-	writing.Go(func() error {
-		for next := range compressed {
+// addBase reads several parts, compresses and writes at the same time, since a site's first commit waits for it.
+func (w *Writer) addBase(parts []iter.Seq2[[]byte, []byte]) error {
+	ctx, stop := context.WithCancel(context.Background())
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer stop()
+	underWay := make(chan chan []byte, min(runtime.GOMAXPROCS(0), mostParts)-1)
+	reading.Go(func() {
+		defer close(underWay)
+		for i, rows := range parts {
+			frames := make(chan []byte, framesAhead)
+			select {
+			case underWay <- frames:
+				reading.Go(func() { compressPart(ctx, rows, w.at, i == len(parts)-1, frames) })
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	for frames := range underWay {
+		for compressed := range frames {
 			if len(w.pending) >= baseRun {
 				if err := w.turn(true, func() error { return w.flush(0) }); err != nil {
 					return err
 				}
 			}
-			w.addCompressed(<-next)
+			w.addCompressed(compressed)
 		}
-		return nil
-	})
-	defer func() {
-		close(compressed)
-		err = writing.Wait()
-	}()
+	}
+	return nil
+}
+
+// compressPart sends the frames of one part of a base, and closes the channel.
+func compressPart(ctx context.Context, rows iter.Seq2[[]byte, []byte], at *Position, last bool, frames chan<- []byte) {
+	defer close(frames)
 	pass := func(f frame) bool {
-		result := make(chan []byte, 1)
 		select {
-		case compressed <- result:
-			go func() { result <- f.compress() }()
+		case frames <- f.compress():
 			return true
-		case <-failed.Done():
+		case <-ctx.Done():
 			return false
 		}
 	}
-	f, size := frame{Base: true, From: w.at}, 0
+	f, size := frame{Base: true, From: at}, 0
 	for key, value := range rows {
 		row := Row{Key: key, Value: value}
 		if f.Rows, size = append(f.Rows, row), size+row.Size(); size >= frameRows {
 			if !pass(f) {
-				return nil
+				return
 			}
-			f.Rows, size = make([]Row, 0, len(f.Rows)*9/8), 0
+			f.Rows, size = f.Rows[:0], 0
 		}
 	}
-	f.EndsBase = w.at != nil
-	pass(f)
-	return nil
+	if f.EndsBase = last && at != nil; last || len(f.Rows) > 0 {
+		pass(f)
+	}
 }
 
 // Path returns the file's name from the first Append on.
