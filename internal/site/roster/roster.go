@@ -210,24 +210,30 @@ func (r *Roster) Refresh(ctx context.Context) *View {
 // Settled returns a View once the nodes that have only just come up, this one
 // included, have made their inventory, or have had a moment to.
 func (r *Roster) Settled(ctx context.Context) *View {
-	return r.await(ctx, func(n *Node) bool { return time.Since(n.Since) < settleFor && r.group.Up(n.ID) })
+	return r.await(ctx, func(n *Node) bool { return time.Since(n.Since) < settleFor && r.group.Up(n.ID) }, func(*View) bool { return false })
 }
 
 // Steady is Settled, and also gives a moment to the nodes that have only just
 // dropped out of sight, as a busy node does now and then. It is for a caller who can't
 // do without their shards, so it gives an inventory the time that it takes among so many packs.
-func (r *Roster) Steady(ctx context.Context, packs uint64) *View {
+// It waits for no more nodes once enough accepts a View, so the slowest of them need not hold the caller up.
+func (r *Roster) Steady(ctx context.Context, packs uint64, enough func(*View) bool) *View {
 	return r.await(ctx, func(n *Node) bool {
 		late := time.Since(n.Since) - settleFor
 		return late < 0 || n.Up && late < time.Duration(packs)*inventoryPerPack
-	})
+	}, enough)
 }
 
-func (r *Roster) await(ctx context.Context, expected func(*Node) bool) *View {
-	for {
+func (r *Roster) await(ctx context.Context, expected func(*Node) bool, enough func(*View) bool) *View {
+	for counting := -1; ; {
 		v := r.View()
 		awaited := v.Where(func(n *Node) bool { return !n.Counts(0) && expected(n) })
-		if len(v.Nodes) > 0 && len(awaited) == 0 || !wait.Sleep(ctx, tick/10) {
+		if len(v.Nodes) > 0 && len(awaited) == 0 {
+			return v
+		}
+		before := counting // Judging a view may take milliseconds.
+		counting = len(v.Where(func(n *Node) bool { return n.Counts(0) }))
+		if counting > 0 && counting != before && enough(v) || !wait.Sleep(ctx, tick/10) {
 			return v
 		}
 	}

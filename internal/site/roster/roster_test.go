@@ -41,7 +41,7 @@ func TestAnInventoryIsAwaitedForAsLongAsTheTableCallsFor(t *testing.T) {
 		began, rosters := time.Now(), map[int]*roster.Roster{}
 		consensustest.Start(t, consensustest.Options{Setup: func(n *consensustest.Node) {
 			rosters[n.Index] = roster.New(n.Group, n.Client, n.Mux, time.Hour, func() roster.Report {
-				return roster.Report{Booted: 1, Counted: time.Since(began) > time.Minute}
+				return roster.Report{Booted: 1, Counted: time.Since(began) > time.Minute*time.Duration(1+n.Index/2)}
 			})
 			n.Go(rosters[n.Index].Run)
 		}})
@@ -49,10 +49,14 @@ func TestAnInventoryIsAwaitedForAsLongAsTheTableCallsFor(t *testing.T) {
 		if counting(rosters[0].Settled(t.Context())) > 0 {
 			t.Error("a writer, who needs no old shard, waited for an inventory")
 		}
-		if counting(rosters[0].Steady(t.Context(), 1000)) > 0 {
+		never := func(*roster.View) bool { return false }
+		if counting(rosters[0].Steady(t.Context(), 1000, never)) > 0 {
 			t.Error("an inventory of 1,000 packs was awaited for a minute")
 		}
-		if v := rosters[0].Steady(t.Context(), 12e6); counting(v) < len(v.Nodes) {
+		if v := rosters[0].Steady(t.Context(), 12e6, func(v *roster.View) bool { return counting(v) >= 2 }); counting(v) != 2 {
+			t.Errorf("a caller who needed two nodes waited for %d", counting(v))
+		}
+		if v := rosters[0].Steady(t.Context(), 12e6, never); counting(v) < len(v.Nodes) {
 			t.Errorf("an inventory of 12 million packs was given up after %v", time.Since(began))
 		}
 	})

@@ -29,9 +29,15 @@ type Health struct {
 // View returns the nodes as of their last reports.
 func (h *Health) View() *roster.View { return h.roster.View() }
 
-// Steady returns a picture of the nodes once those that are about to count have done so.
-func (h *Health) Steady(ctx context.Context) *roster.View {
-	return h.roster.Steady(ctx, h.table.Summary().Packs)
+// Steady returns a picture of the nodes once those that are about to count have done so, or one that is enough.
+func (h *Health) Steady(ctx context.Context, enough func(*roster.View) bool) *roster.View {
+	return h.roster.Steady(ctx, h.table.Summary().Packs, enough)
+}
+
+// HasSpares reports whether every pack has a spare on the nodes that count in v.
+func (h *Health) HasSpares(v *roster.View) (has bool) {
+	h.group.Look(func(r kv.Reader) { has = len(h.weakGroups(r, v)) == 0 })
+	return has
 }
 
 // massBytes is more than rot takes beyond parity at once. Such a loss has a common cause.

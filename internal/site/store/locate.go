@@ -70,13 +70,18 @@ func (lc *Locator) have(ctx context.Context, names []chunk.Name, after consensus
 // steadyView returns the nodes by which to judge packs. Weak has the caller
 // store a chunk again, so it is worth being sure of.
 func (lc *Locator) steadyView(ctx context.Context, found located) *roster.View {
-	v := lc.roster.View()
-	for _, p := range found.packs {
-		if p != nil && v.Spares(p) < 1 {
-			return lc.health.Steady(ctx)
+	enough := func(v *roster.View) bool {
+		for _, p := range found.packs {
+			if p != nil && v.Spares(p) < 1 {
+				return false
+			}
 		}
+		return true
 	}
-	return v
+	if v := lc.roster.View(); enough(v) {
+		return v
+	}
+	return lc.health.Steady(ctx, enough)
 }
 
 // located is what the index said of some names, and the table of its packs.

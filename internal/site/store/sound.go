@@ -46,7 +46,7 @@ func (h *Health) ReadableFor(ctx context.Context, host string) (readable bool) {
 		})
 		return readable
 	}
-	return judge(h.roster.View()) || judge(h.Steady(ctx))
+	return judge(h.roster.View()) || judge(h.Steady(ctx, judge))
 }
 
 // shortRepair is the bytes of packs that a site repairs in about a second.
@@ -64,7 +64,7 @@ func (h *Health) LongRepairFor(ctx context.Context, host string) (long bool) {
 		})
 		return long
 	}
-	return judge(h.roster.View()) && judge(h.Steady(ctx))
+	return judge(h.roster.View()) && judge(h.Steady(ctx, func(v *roster.View) bool { return !judge(v) }))
 }
 
 // Readable reports whether enough nodes and disks are there to read every pack, and no

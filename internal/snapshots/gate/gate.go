@@ -94,7 +94,7 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 		return nil, err
 	}
 	if !g.store.Health.Sound() { // After a restart, waiting for the inventories costs far less than checking and copying a whole tree.
-		g.store.Health.Steady(ctx)
+		g.store.Health.Steady(ctx, g.store.Health.HasSpares)
 		g.repairBase(ctx, c.Base, c.FromHost)
 	}
 	proof := &Proof{Root: c.Root, Base: c.Base}
