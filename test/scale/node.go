@@ -96,7 +96,7 @@ func (n *node) restartFor(day time.Duration, o *options) error {
 func (n *node) start(day time.Duration, o *options) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.wanted = true; n.pid() != 0 {
+	if n.wanted = !o.lost; o.lost || n.pid() != 0 {
 		return nil
 	}
 	log, err := os.OpenFile(n.path("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
