@@ -76,11 +76,11 @@ func PacksInFlight(limit int) int {
 	return 8 * limit
 }
 
-// ReadPacks takes as long as a node's two spindles need for that many real packs.
+// ReadPacks takes as long as a node's two spindles need for that many real packs. A site of over twelve nodes has only the spindles of twelve.
 // Repair would otherwise give the log more entries than a node can apply.
-func ReadPacks(count int) {
+func ReadPacks(count, nodes int) {
 	if Enabled() {
-		time.Sleep(time.Duration(count) * 70 * time.Millisecond)
+		time.Sleep(time.Duration(count*max(nodes, 12)) * 70 * time.Millisecond / 12)
 	}
 }
 

@@ -71,7 +71,7 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 			f.start(t, func() (bool, error) { return r.consider(ctx, s, t.pack, settled) })
 		}
 		pacer.Spend(pass, int(size), pace.PerByteCopied)
-		miniature.ReadPacks(len(batch))
+		miniature.ReadPacks(len(batch), len(s.Nodes))
 	}
 	// Moves for balance must not outlast the loads that they go by.
 	if !more || tasks[0].urgency == lopsided {
