@@ -98,28 +98,36 @@ func stateCuts(db *pebble.DB, apart uint64) [][]byte {
 	return append(cuts, []byte(stateEnd))
 }
 
-// Parts returns all rows of a state that Look has shown, in ascending parts that can be read at the same time.
+// Parts returns all rows of a state that Look has shown, in ascending parts that can be read at the same time. Each row is valid only until the next.
 func (g *Group) Parts(r kv.Reader) (parts []iter.Seq2[[]byte, []byte]) {
 	cuts := stateCuts(g.disk.db, partBytes)
 	for i := range len(cuts) - 1 {
-		parts = append(parts, r.Scan(cuts[i], cuts[i+1]))
+		parts = append(parts, func(yield func(key, value []byte) bool) { must(lendRows(r.(stateAt).from, cuts[i], cuts[i+1], yield)) })
 	}
 	return parts
 }
 
 func sumRows(db *pebble.DB, lo, hi []byte) (sum uint64, err error) {
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	err = lendRows(db, lo, hi, func(key, value []byte) bool {
+		sum += hashRow(key, value)
+		return true
+	})
+	return sum, err
+}
+
+// lendRows is a scan that copies nothing.
+func lendRows(from pebble.Reader, lo, hi []byte, yield func(key, value []byte) bool) error {
+	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	for ok := it.First(); ok; ok = it.NextPrefix() {
 		value, err := it.ValueAndErr()
-		if err != nil {
-			return 0, errors.Join(err, it.Close())
+		if err != nil || !yield(it.Key(), value) {
+			return errors.Join(err, it.Close())
 		}
-		sum += hashRow(it.Key(), value)
 	}
-	return sum, it.Close()
+	return it.Close()
 }
 
 // storedDigest returns the digest that was written with a state. A state that has just been

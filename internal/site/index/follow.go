@@ -23,6 +23,8 @@ const (
 
 	// renewAtOnce is how many partitions may have a second filter in the making.
 	renewAtOnce = 32
+	// inventoryFor is the longest that the filters wait for the inventory.
+	inventoryFor = time.Minute
 	// paceFor is the longest that a write waits for the index.
 	paceFor = 10 * time.Second
 
@@ -270,7 +272,9 @@ func (x *Index) housekeep(ctx context.Context) {
 }
 
 // keepFilters gives each partition that the node holds a filter of the right size.
+// It begins once the node's inventory is made, since commits wait for that, and can do without filters.
 func (x *Index) keepFilters(ctx context.Context) {
+	x.Roster.AwaitOwnInventory(ctx, inventoryFor)
 	for more := true; more; more = x.Group.Rest(ctx, retryAfter) {
 		s, _, _ := x.current()
 		var held []int

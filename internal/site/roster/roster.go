@@ -224,6 +224,13 @@ func (r *Roster) Steady(ctx context.Context, packs uint64, enough func(*View) bo
 	}, enough)
 }
 
+// AwaitOwnInventory returns once this node's old shards count, or after the limit.
+func (r *Roster) AwaitOwnInventory(ctx context.Context, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	r.await(ctx, func(n *Node) bool { return n.ID == r.group.Self().ID }, func(*View) bool { return false })
+}
+
 func (r *Roster) await(ctx context.Context, expected func(*Node) bool, enough func(*View) bool) *View {
 	for counting := -1; ; {
 		v := r.View()

@@ -14,9 +14,11 @@ import (
 	"errors"
 	"io"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/snappy"
 	"lukechampine.com/blake3"
 
+	"github.com/meshvault/meshvault/internal/format/cursor"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
@@ -113,6 +115,31 @@ func nonceAt(offset int64) []byte {
 func roundUp(n int64) int64 { return (n + pageSize - 1) / pageSize * pageSize }
 
 func (f frame) compress() []byte { return snappy.Encode(nil, kv.Encode(f)) }
+
+// baseFrame makes the frames of a base, one after another. It encodes each row as it comes, since a large site has 75 million.
+type baseFrame struct {
+	// These are as in a frame.
+	Rows     cbor.RawMessage `cbor:"1,keyasint,omitzero"`
+	Base     bool            `cbor:"2,keyasint"`
+	From     *Position       `cbor:"4,keyasint,omitzero"`
+	EndsBase bool            `cbor:"5,keyasint,omitzero"`
+
+	rows        cursor.Writer
+	count, size int
+}
+
+func (f *baseFrame) add(r Row) {
+	f.rows, f.count, f.size = f.rows.Fields(3).Bytes(r.Key).Bytes(r.Value).Bool(r.Deleted), f.count+1, f.size+r.Size()
+}
+
+// compress returns the frame of the rows since the last call.
+func (f *baseFrame) compress() []byte {
+	if f.Base, f.Rows = true, append(cbor.RawMessage(cursor.Writer(f.Rows[:0]).Fields(f.count)), f.rows...); f.count == 0 {
+		f.Rows = nil
+	}
+	f.rows, f.count, f.size = f.rows[:0], 0, 0
+	return snappy.Encode(nil, kv.Encode(f))
+}
 
 // seal returns the pages that hold a compressed frame at an offset.
 func (s sealer) seal(plain []byte, offset int64) []byte {

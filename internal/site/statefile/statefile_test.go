@@ -185,3 +185,17 @@ func TestAppendFailsOnceTheFileIsGone(t *testing.T) {
 		t.Error("changes were confirmed without their base")
 	}
 }
+
+func TestABaseFrameHasTheBytesOfAFrame(t *testing.T) {
+	h, quick := &history{random: rand.New(rand.NewPCG(1, 2))}, new(baseFrame)
+	for i, rows := range []int{0, 1, 300, 0, 24} {
+		want := frame{Base: true, From: []*Position{nil, {Term: 1, Index: 2}}[i%2], EndsBase: i > 2}
+		for range rows {
+			want.Rows = append(want.Rows, h.row())
+			quick.add(want.Rows[len(want.Rows)-1])
+		}
+		if quick.From, quick.EndsBase = want.From, want.EndsBase; !bytes.Equal(quick.compress(), want.compress()) {
+			t.Errorf("a frame of %d rows has other bytes", rows)
+		}
+	}
+}

@@ -53,7 +53,7 @@ type Writer struct {
 type Turn func(background bool, work func() error) error
 
 // Create writes a base to a new file in dir, whose parent must exist. Readers pass the file over until the first Append.
-// There must be a part of the rows, and the parts must ascend. at is the state of the rows. It is nil before format 5, whose frames name it.
+// There must be a part of the rows, and the parts must ascend. It keeps no row beyond the next. at is the state of the rows. It is nil before format 5, whose frames name it.
 func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, at *Position, parts ...iter.Seq2[[]byte, []byte]) (*Writer, error) {
 	var id fileID
 	_, _ = rand.Read(id[:]) // It never fails.
@@ -100,7 +100,8 @@ func (w *Writer) addBase(parts []iter.Seq2[[]byte, []byte]) error {
 // compressPart sends the frames of one part of a base, and closes the channel.
 func compressPart(ctx context.Context, rows iter.Seq2[[]byte, []byte], at *Position, last bool, frames chan<- []byte) {
 	defer close(frames)
-	pass := func(f frame) bool {
+	f := &baseFrame{From: at}
+	pass := func() bool {
 		select {
 		case frames <- f.compress():
 			return true
@@ -108,18 +109,13 @@ func compressPart(ctx context.Context, rows iter.Seq2[[]byte, []byte], at *Posit
 			return false
 		}
 	}
-	f, size := frame{Base: true, From: at}, 0
 	for key, value := range rows {
-		row := Row{Key: key, Value: value}
-		if f.Rows, size = append(f.Rows, row), size+row.Size(); size >= frameRows {
-			if !pass(f) {
-				return
-			}
-			f.Rows, size = f.Rows[:0], 0
+		if f.add(Row{Key: key, Value: value}); f.size >= frameRows && !pass() {
+			return
 		}
 	}
-	if f.EndsBase = last && at != nil; last || len(f.Rows) > 0 {
-		pass(f)
+	if f.EndsBase = last && at != nil; last || f.count > 0 {
+		pass()
 	}
 }
 
