@@ -74,15 +74,13 @@ func (g *Group) startChecksum(at Position) {
 func sumState(ctx context.Context, state *pebble.Snapshot) (sum [sha256.Size]byte, finished bool) {
 	hash := sha256.New()
 	var row []byte
-	for key, value := range (reader{state}).Scan(nil, nil) {
-		if ctx.Err() != nil {
-			return sum, false
-		}
+	must(lendRows(state, []byte(stateStart), []byte(stateEnd), func(key, value []byte) bool {
 		row = append(binary.AppendUvarint(row[:0], uint64(len(key))), key...)
 		row = append(binary.AppendUvarint(row, uint64(len(value))), value...)
 		hash.Write(row)
-	}
-	return [sha256.Size]byte(hash.Sum(nil)), true
+		return ctx.Err() == nil
+	}))
+	return [sha256.Size]byte(hash.Sum(nil)), ctx.Err() == nil
 }
 
 // compareChecksums reports whether a majority of the members has another state than
