@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,29 +55,68 @@ func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err e
 	}
 	result = &walkResult{}
 	source, layout := t.Store.nodes(o.Sites)
-	w := &treewalk.Walker{Source: source, Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer}
-	var visited []manifest.Ref // A small tree has few at each level, and each raise is a round of calls.
-	w.Flush = func(ctx context.Context) error {
-		was, err := t.raise(ctx, treewalk.Names(visited), o.Mark)
-		for i, m := range was {
-			if m == unmarked {
-				result.Fresh += visited[i].Size
-			}
-		}
-		visited = visited[:0]
-		return err
-	}
-	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
-		if visited = append(visited, refs...); len(visited) < markBatch {
-			return nil, nil
-		}
-		return nil, w.Flush(ctx)
-	}
+	r := &raiser{raise: func(names []chunk.Name) ([]mark, error) { return t.raise(ctx, names, o.Mark) }}
+	r.rounds.SetLimit(raisesAtOnce)
+	defer func() { _ = r.rounds.Wait() }() // Only a walk that has failed leaves any.
+	w := &treewalk.Walker{Source: source, Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer, Visit: r.visit, Flush: r.flush}
 	if result.Broken, err = o.follow(ctx, w, layout); err != nil {
 		return nil, err
 	}
-	result.Unheard = source.Unheard()
-	return result, w.Flush(ctx)
+	err = r.flush(ctx)
+	result.Fresh, result.Unheard = r.fresh.Load(), source.Unheard()
+	return result, err
+}
+
+// raisesAtOnce is how many rounds of calls a walk has under way. Each waits for the slowest node.
+const raisesAtOnce = 4
+
+// raiser marks what a walk visits, while the walk goes on.
+type raiser struct {
+	// raise lasts as long as the walk, and so outlives the context of a visit.
+	raise func([]chunk.Name) ([]mark, error)
+	// visited gathers a batch, since a small tree has few names at each level.
+	visited []manifest.Ref
+	rounds  errgroup.Group
+	failed  atomic.Bool
+	fresh   atomic.Uint64
+}
+
+func (r *raiser) visit(_ context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
+	if r.failed.Load() {
+		return nil, r.rounds.Wait()
+	}
+	if r.visited = append(r.visited, refs...); len(r.visited) >= markBatch {
+		r.start()
+	}
+	return nil, nil
+}
+
+func (r *raiser) start() {
+	batch := r.visited
+	r.visited = nil
+	r.rounds.Go(func() error {
+		was, err := r.raise(treewalk.Names(batch))
+		if err != nil {
+			r.failed.Store(true)
+			return err
+		}
+		var fresh uint64
+		for i, m := range was {
+			if m == unmarked {
+				fresh += batch[i].Size
+			}
+		}
+		r.fresh.Add(fresh)
+		return nil
+	})
+}
+
+// flush returns once all that was visited is marked. After a round has failed, it always fails.
+func (r *raiser) flush(context.Context) error {
+	if len(r.visited) > 0 {
+		r.start()
+	}
+	return r.rounds.Wait()
 }
 
 // follow has a walker visit the order's trees, and returns those that lack part of their manifest.
