@@ -41,6 +41,10 @@ type sweeper struct {
 	emptied map[packtable.Number]emptied
 	dropped time.Time
 
+	// following is the wave after the present one, if the site has room to copy that during the drop. ahead is that copying, or nil.
+	following [][]packtable.Number
+	ahead     *copying
+
 	freed, deferred, copied uint64
 }
 
@@ -137,6 +141,7 @@ func (u *sweeper) sweep(ctx context.Context, packs []weight) error {
 		}
 	}
 	var failures []error
+	defer u.abandonAhead()
 	for _, unused := range []bool{true, false} {
 		kind := slices.DeleteFunc(slices.Clone(packs), func(w weight) bool { return w.Unused != unused })
 		empty := u.wave
@@ -149,7 +154,13 @@ func (u *sweeper) sweep(ctx context.Context, packs []weight) error {
 			count := len(slices.Concat(wave...))
 			own := slices.Clone(kind[:count])
 			kind = kind[count:]
+			if !unused && !u.cramped && !u.needsRoom() {
+				u.following = left[:min(len(left), len(u.workers))]
+			}
 			err := empty(ctx, wave)
+			if u.following = nil; err != nil {
+				u.abandonAhead()
+			}
 			if err != nil && u.intact(err) {
 				u.Log.Info("collection goes on one pack at a time", "reason", err)
 				if rpc.CodeOf(err) == rpc.Full {
@@ -223,17 +234,65 @@ func (u *sweeper) sweepSingly(ctx context.Context, packs []weight) (first error)
 }
 
 // wave has each batch of packs emptied by another node, and then drops them.
+// A drop waits for the log and copying for the disks, so the following wave is copied meanwhile.
 func (u *sweeper) wave(ctx context.Context, batches [][]packtable.Number) error {
-	garbage, err := u.copyAll(ctx, batches)
+	garbage, err := u.finishCopying(ctx, batches)
 	if err != nil {
 		return err
 	}
+	if following := u.following; len(following) > 0 {
+		early, stop := context.WithCancel(ctx)
+		c := &copying{stop: stop}
+		u.ahead, u.following = c, nil
+		c.done.Go(func() { c.garbage, c.err = u.copyBatches(early, following, &c.copied) })
+	}
 	return u.drop(ctx, garbage)
+}
+
+// copying is a wave that is copied ahead of its turn.
+type copying struct {
+	stop    context.CancelFunc
+	done    sync.WaitGroup
+	garbage map[packtable.Number]uint64
+	copied  uint64
+	err     error
+}
+
+// finishCopying is copyAll for a wave that may have been copied ahead. A verdict that has grown since has its batch copied again.
+func (u *sweeper) finishCopying(ctx context.Context, batches [][]packtable.Number) (map[packtable.Number]uint64, error) {
+	c := u.ahead
+	if c == nil {
+		return u.copyAll(ctx, batches)
+	}
+	u.enter(ctx, stepCopy)
+	c.done.Wait()
+	u.abandonAhead()
+	for _, batch := range batches {
+		if c.err == nil && slices.ContainsFunc(batch, func(n packtable.Number) bool { return u.revived[n] }) {
+			_, c.err = u.copyBatches(ctx, [][]packtable.Number{batch}, &u.copied)
+		}
+	}
+	return c.garbage, c.err
+}
+
+// abandonAhead ends any copying ahead. What that has copied is found as duplicates when its turn comes.
+func (u *sweeper) abandonAhead() {
+	if c := u.ahead; c != nil {
+		c.stop()
+		c.done.Wait()
+		u.copied += c.copied
+	}
+	u.ahead = nil
 }
 
 // copyAll has the live chunks of each batch copied by another node. It returns what dropping each pack gives back.
 func (u *sweeper) copyAll(ctx context.Context, batches [][]packtable.Number) (map[packtable.Number]uint64, error) {
 	u.enter(ctx, stepCopy)
+	return u.copyBatches(ctx, batches, &u.copied)
+}
+
+// copyBatches is copyAll without a change to the sweeper. It adds the bytes to copied.
+func (u *sweeper) copyBatches(ctx context.Context, batches [][]packtable.Number, copied *uint64) (map[packtable.Number]uint64, error) {
 	var todo []copyOrder
 	for _, packs := range batches {
 		todo = append(todo, copyOrder{Packs: packs, Duplicates: len(batches) == 1})
@@ -248,7 +307,7 @@ func (u *sweeper) copyAll(ctx context.Context, batches [][]packtable.Number) (ma
 					garbage[n] = bytes
 				}
 			}
-			u.copied += r.Copied
+			*copied += r.Copied
 			if r.Unfinished {
 				again = append(again, copyOrder{Packs: o.Packs, Duplicates: true})
 			}
