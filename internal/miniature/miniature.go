@@ -6,6 +6,7 @@ package miniature
 import (
 	"context"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -66,6 +67,13 @@ func ResignOnRequest(ctx context.Context, resign func(context.Context)) {
 		}
 	}
 }
+
+// Haste makes a miniature's entries of bulk work take that many times as long again. On many shared machines some node is always behind,
+// so bulk work gets a tenth of the applier, and a collection takes most of an hour. Commits pay for it: see journal/aged-store.md.
+var Haste atomic.Int64
+
+// Hasten returns the time that stands for d, which is what an entry of bulk work may take.
+func Hasten(d time.Duration) time.Duration { return d * time.Duration(1+Haste.Load()) }
 
 // PacksInFlight returns how many packs a node may write at once in place of a real node's limit, which bounds its memory.
 // Tiny packs spend their time in round trips.

@@ -53,9 +53,23 @@ func standIn() {
 			miniature.SegmentChunks = chunks
 		}
 		signal.Notify(miniature.Resignations, resignSignal)
+		go hastenOnRequest()
 		os.Exit(cli.Main())
 	}
 	miniature.Enable(time.Hour) // Hosts take no notice of the day.
+}
+
+// hastenOnRequest raises a node's haste by three for each SIGTTIN, and ends it for SIGTTOU.
+func hastenOnRequest() {
+	requests := make(chan os.Signal, 8)
+	signal.Notify(requests, syscall.SIGTTIN, syscall.SIGTTOU)
+	for request := range requests {
+		if request == syscall.SIGTTIN {
+			miniature.Haste.Add(3)
+		} else {
+			miniature.Haste.Store(0)
+		}
+	}
 }
 
 func command(ctx context.Context, out io.Writer, args ...string) error {

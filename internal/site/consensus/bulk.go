@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -57,7 +58,7 @@ func (l *bulkLane) size(b *Bulk) int {
 	if !known {
 		return b.Least
 	}
-	allowed := min(max(r.allowed/r.entries, float64(partCost)), float64(mostPartCost))
+	allowed := min(max(r.allowed/r.entries, float64(miniature.Hasten(partCost))), float64(mostPartCost))
 	return max(b.Least, int(min(r.items*allowed/max(r.cost, 1), 2*r.items/r.entries, float64(b.Most))))
 }
 
