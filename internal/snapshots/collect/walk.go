@@ -136,8 +136,8 @@ func (o walkOrder) follow(ctx context.Context, w *treewalk.Walker, layout treewa
 	return w.Broken(ctx, o.Trees)
 }
 
-// distantLanes is how many changes an order follows side by side, if each level of a tree may cost a round trip to another site.
-const distantLanes = 8
+// changeLanes is how many changes an order follows side by side. Each level of a tree costs a read from a disk, or from another site.
+const changeLanes = 8
 
 // visitChanges returns the trees that must be walked in full.
 func (o walkOrder) visitChanges(ctx context.Context, w *treewalk.Walker, changes []change) (failed []chunk.Name, _ error) {
@@ -154,9 +154,7 @@ func (o walkOrder) visitChanges(ctx context.Context, w *treewalk.Walker, changes
 		return err
 	}
 	lanes, ctx := errgroup.WithContext(ctx)
-	if lanes.SetLimit(1); len(o.Sites) > 0 {
-		lanes.SetLimit(distantLanes)
-	}
+	lanes.SetLimit(changeLanes)
 	for _, c := range changes {
 		lanes.Go(func() error {
 			err := visitChange(ctx, source, c, visit)
