@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -101,7 +102,17 @@ func callUnless[Req, Resp any](ctx context.Context, c *Collector, lags func() bo
 	return consensus.CallMember(ctx, c.Group, c.Client, to, m, req)
 }
 
-// assign gives a node one of the sweep's orders.
+// assign gives a node one of the sweep's orders. If that node lags, another gets it: to begin the sweep again costs a large site half a minute.
 func assign[Req, Resp any](ctx context.Context, u *sweeper, to consensus.Member, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
-	return callUnless(ctx, u.Collector, func() bool { return u.laggards.has(to.ID) }, to, m, req)
+	for {
+		others := slices.DeleteFunc(slices.Clone(u.workers), func(w consensus.Member) bool { return u.laggards.has(w.ID) })
+		if u.laggards.has(to.ID) && len(others) > 0 {
+			to = others[rand.IntN(len(others))]
+		}
+		lagged := false
+		resp, err := callUnless(ctx, u.Collector, func() bool { lagged = lagged || u.laggards.has(to.ID); return lagged }, to, m, req)
+		if err == nil || !lagged || ctx.Err() != nil || len(others) == 0 {
+			return resp, err
+		}
+	}
 }

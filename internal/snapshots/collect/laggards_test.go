@@ -99,3 +99,24 @@ func (s *site) partnerOf(i int) *node {
 		}
 	}
 }
+
+func TestALaggardsOrderGoesToAnotherNodeAndTheSweepGoesOn(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, live := startSite(t, options{nodes: 5}), fresh(4)
+		s.forget(s.backup(live, fresh(8)))
+		s.backup(live)
+		if s.Leader().Index == 0 { // The first node gets the first order, and the leader can't lag.
+			s.Leader().Group.Resign(t.Context())
+			s.Eventually("another leader", func() bool { return s.Leader().Index != 0 })
+		}
+		var calls func(string) int
+		_, err := s.gcAround(stepProve, func() {
+			s.lag(0, time.Hour)
+			calls = s.countCalls()
+		})
+		meshtest.Must(t, err)
+		if calls(doProve.Path) < 2 || calls(doCopy.Path) > 0 {
+			t.Errorf("the laggard's order was given %d times, and the packs were copied %d times more", calls(doProve.Path), calls(doCopy.Path))
+		}
+	})
+}
