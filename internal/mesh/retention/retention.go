@@ -192,7 +192,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 			return
 		}
 		var going []*candidate
-		added := map[string]map[record.ID]uint64{}
+		added, histories := map[string]map[record.ID]uint64{}, c.Snapshots.Histories(r)
 		after := catalog.DatasetName{Host: cmp.Or(req.After[0], req.Host), Dataset: req.After[1]}
 		for name := range over(r, after) {
 			if req.Host != "" && name.Host != req.Host {
@@ -205,7 +205,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 			if p.limits, p.soonest = p.limitsOf(r, name), 0; len(covering) == 0 && p.limits.none() {
 				continue
 			}
-			jobs := p.planJobs(covering, p.byJob(slices.Collect(c.Snapshots.Dataset(r, name.Host, name.Dataset)))...)
+			jobs := p.planJobs(covering, p.byJob(histories.Whole(name))...)
 			if !withCost {
 				t.alarms.set(name, p.soonest)
 			}

@@ -74,6 +74,12 @@ func (t *Table[K, V]) Update(r kv.Reader, leeway int, from Source[K, V]) {
 // Mark returns that of the state whose values the table has.
 func (t *Table[K, V]) Mark() Mark { return t.mark }
 
+// ReadAll reads some subjects on several processors, unless they are few. One that has no value gets nil.
+func ReadAll[K, V any](subjects []K, read func(K) (V, bool)) []*V {
+	const few = 8
+	return readAll(subjects, max(few, len(subjects)/readers+1), read)
+}
+
 // readAll passes a reader's panic on to its caller, since that is how a kv.Reader reports a failed disk.
 func readAll[K, V any](subjects []K, share int, read func(K) (V, bool)) []*V {
 	found := make([]*V, len(subjects))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
@@ -75,6 +76,18 @@ func (all Histories) Of(name DatasetName, known map[record.ID]*Outline) (h Histo
 		}
 	}
 	return h
+}
+
+// Whole returns all that Snapshots.Dataset yields. It reads on several processors, so the state must not be a kv.Tx.
+func (all Histories) Whole(name DatasetName) (entries []Entry) {
+	var ids []record.ID
+	for k := range (selection{name.Host, name.Dataset}).backwards(all.view.r, table.DatasetIndex) {
+		ids = append(ids, table.LastID(k))
+	}
+	for _, e := range follow.ReadAll(ids, func(id record.ID) (Entry, bool) { return all.view.entry(load(all.view.r, id)), true }) {
+		entries = append(entries, *e)
+	}
+	return entries
 }
 
 // Claims is what the sites have said of a snapshot. Unlike its Sites, that changes only with DatasetChanges.
