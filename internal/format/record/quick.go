@@ -7,7 +7,7 @@ import (
 )
 
 // A site that catches up reads millions of snapshots and records. Those of the usual forms are read by hand.
-// Anything else, and every fault, is left to the library, which so defines what is valid. See journal/catching-up.md.
+// Anything else, and every fault, is left to the library, which so defines what is valid. See journal/cheaper-records.md.
 
 // ReadQuickly reads an ID.
 func (id *ID) ReadQuickly(c *cursor.Cursor) { c.Bytes(id[:]) }

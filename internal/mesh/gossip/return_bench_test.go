@@ -25,7 +25,10 @@ import (
 	"github.com/meshvault/meshvault/internal/version"
 )
 
-var returnHosts = flag.Int("hosts", 12_000, "the hosts of BenchmarkReturn and BenchmarkMassExpiry")
+var (
+	returnHosts = flag.Int("hosts", 12_000, "the hosts of BenchmarkReturn and BenchmarkMassExpiry")
+	farNights   = flag.Int("far-nights", 12, "the far site's own nights in BenchmarkReturn; with none, the others leave it the machine")
+)
 
 // backupsCommand commits and judges a snapshot of each host.
 func backupsCommand(c *catalog.Catalog) consensus.Command[[]record.Snapshot, []record.ID] {
@@ -144,7 +147,7 @@ func BenchmarkReturn(b *testing.B) {
 		b.StopTimer()
 		m.Cut(far, near...)
 		var work sync.WaitGroup
-		work.Go(func() { playNights(b, nights, *returnHosts/4, far) })
+		work.Go(func() { playNights(b, *farNights, *returnHosts/4, far) })
 		for i, s := range near {
 			work.Go(func() { playNights(b, nights, *returnHosts/4, s, slices.Delete(slices.Clone(near), i, i+1)...) })
 		}

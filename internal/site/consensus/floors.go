@@ -1,7 +1,7 @@
 package consensus
 
 // Many tables are empty, and others are queues, whose first rows are deleted. Pebble takes microseconds to prove that a row
-// is missing, and steps over each deleted one until it is compacted. So the applier notes where each table begins.
+// is missing, and steps over each deleted one until it is compacted. So the applier notes where each table begins. See journal/cheaper-records.md.
 
 // tableName is the first scanGroup bytes of a key.
 type tableName [scanGroup]byte
