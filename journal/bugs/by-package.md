@@ -469,6 +469,7 @@
 
 ## internal/mesh/replicate
 
+- [A backlog on one link delayed the copies on all others](backlog-delays-copies-on-other-links.md)
 - [`TestANodeIsRevokedByItsKeyAtASiteThatIsCutOffFromIt` failed by chance](added-node-is-used-before-it-runs.md)
 - [A file list that many hosts share crossed the link once for each of them](equal-manifests-cross-for-each-host.md)
 - [At a full site, collection fills the last room and the reserve with other sites' file lists, and then frees nothing whatever is forgotten.](file-lists-wedge-a-full-site.md)
