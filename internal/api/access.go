@@ -176,9 +176,20 @@ type AuditRequest struct {
 	// Hosts chooses the log of what hosts and tokens did, which is kept apart so
 	// that they can't crowd out what operators did.
 	Hosts bool
+	// Log, unless empty, chooses one of the other logs that are kept apart.
+	Log AuditLog `cbor:",omitzero"`
 	// After is empty, or the Next of the page before.
 	After []byte
 }
+
+// AuditLog is the catalog's topic for one kind of entry.
+type AuditLog string
+
+// The logs of calls that were not allowed, and of what policies have expired.
+const (
+	RefusalsLog AuditLog = "audit/1/refused"
+	PoliciesLog AuditLog = "audit/1/policies"
+)
 
 // AuditResponse is one page. Next is empty on the last.
 type AuditResponse struct {

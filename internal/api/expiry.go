@@ -48,6 +48,8 @@ type IDs struct {
 	// Lives, unless empty, are their commits, undeletes and holds as Identify found them. Forget and Unhold are refused if there is a later one,
 	// and EmptyTrash keeps that snapshot.
 	Lives []record.Dot `json:"-" cbor:"Lives,omitempty"`
+	// Reason says why they are held. Only the audit log keeps it.
+	Reason string `json:"reason,omitempty" cbor:"Reason,omitzero" format:"6"`
 }
 
 // Kept says how far an undelete or a hold, which has taken effect at the site, can be relied on.

@@ -104,6 +104,8 @@ type picker struct {
 	*snapshotFilter
 	// many lets a command take more snapshots than one call does, although it may then stop half way.
 	many bool
+	// reason is for the audit log.
+	reason string
 }
 
 func addPickFlags(a *app, cmd *cobra.Command) *picker {
@@ -131,6 +133,7 @@ func (p *picker) specs(ctx context.Context, args []string, approve func([]api.Sn
 // change finds the snapshots and then applies a method to their IDs, at the first site that knows of them.
 func change[Resp any](ctx context.Context, a *app, p *picker, specs []string, method rpc.Method[api.IDs, Resp]) (ids []record.ID, replies []*Resp, err error) {
 	err = p.withIDs(ctx, a, specs, func(site *client.Site, found *api.IDs) error {
+		found.Reason = p.reason
 		resp, err := client.ChangeSnapshots(ctx, site, method, found)
 		if err == nil {
 			ids, replies = append(ids, found.IDs...), append(replies, resp)

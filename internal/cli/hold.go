@@ -4,16 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/cli/exit"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func holdCommand(a *app) *cobra.Command {
-	var remove, lastGood, yes bool
+	var remove, lastGood, yes, future, list bool
 	cmd := &cobra.Command{
 		Use:   "hold [--remove] {ID... | --host PATTERN}",
 		Short: "Keep snapshots from expiring",
@@ -22,20 +26,40 @@ the hold is removed. A snapshot in the trash is undeleted too.
 
 ` + selectionHelp + ` To remove their holds, add --yes too.
 
+With --future, --host PATTERN and --reason, it holds all that those hosts have saved and will save,
+until you repeat that with --remove. --list shows such holds. The audit log has every hold's reason.
+
 With --last-good and --host PATTERN, and no ID, it holds the last good snapshot of each job of those hosts.
 If some can't be had, the others are held, and the exit code is 1.
 
 ` + aloneHelp,
 		Example: `  meshvault hold 4f2a
-  meshvault hold --host 'web-*' --last-good`,
+  meshvault hold --host 'web-*' --last-good
+  meshvault hold --host 'hr-*' --future --reason 'case 2027-14'`,
 		Args: cobra.ArbitraryArgs,
 	}
 	pick := addPickFlags(a, cmd)
 	cmd.Flags().BoolVar(&yes, "yes", false, "remove the holds on the snapshots that the options select")
 	cmd.Flags().BoolVar(&remove, "remove", false, "remove the holds instead")
 	cmd.Flags().BoolVar(&lastGood, "last-good", false, lastGoodHelp)
+	cmd.Flags().StringVar(&pick.reason, "reason", "", "say why in this `text`, such as a case's number")
+	cmd.Flags().BoolVar(&future, "future", false, "hold the hosts' present and future snapshots")
+	cmd.Flags().BoolVar(&list, "list", false, "list the holds on hosts")
+	for _, narrows := range []string{"dataset", "machine", "tag", "path", "before", "latest", "last-good"} {
+		cmd.MarkFlagsMutuallyExclusive("future", "list", narrows)
+	}
+	cmd.MarkFlagsMutuallyExclusive("list", "remove")
+	cmd.MarkFlagsMutuallyExclusive("list", "host")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		switch {
+		case len(pick.reason) > api.MaxReason || !utf8.ValidString(pick.reason):
+			return fmt.Errorf("a reason is text of up to %d bytes", api.MaxReason)
+		case (future || list) && len(args) > 0, future && pick.hostName == "":
+			return errors.New("--future takes --host, and neither it nor --list takes an ID")
+		case list:
+			return listHostHolds(cmd.Context(), a)
+		case future:
+			return holdHosts(cmd.Context(), a, api.HostHold{Hosts: pick.hostName, Reason: pick.reason, Remove: remove})
 		case lastGood && (remove || pick.hostName == "" || pick.last > 0 || len(args) > 1 || len(args) == 1 && args[0] != api.Latest):
 			return errors.New(`--last-good takes --host, such as --host '*', and no ID, --latest or --remove`)
 		case lastGood:
@@ -101,4 +125,32 @@ func unhold(ctx context.Context, a *app, pick *picker, specs []string) error {
 		return a.changed(ids, "Found no hold on %s.")
 	}
 	return a.changed(ids, "Removed the hold on %s.")
+}
+
+func holdHosts(ctx context.Context, a *app, hold api.HostHold) error {
+	if err := changeSetting(ctx, a, api.HoldHosts, hold); err != nil {
+		return err
+	}
+	if hold.Remove {
+		return a.result(hold, "Removed the hold on %s for %q.", hold.Hosts, hold.Reason)
+	}
+	if _, err := a.hostsMatching(ctx, []string{hold.Hosts}); err != nil {
+		a.warn(err)
+	}
+	return a.result(hold, "Holding the present and future snapshots of %s.", hold.Hosts)
+}
+
+func listHostHolds(ctx context.Context, a *app) error {
+	all, err := ask(ctx, a, api.HostHolds, nil)
+	if err != nil {
+		return err
+	}
+	if a.json || len(*all) == 0 {
+		return a.result(append([]api.HostHold{}, *all...), "No host is on hold.")
+	}
+	table := ui.NewTable(a.stdout, "HOSTS", "SINCE", "REASON")
+	for _, hold := range *all {
+		table.Row(hold.Hosts, text.Time(hold.Since), hold.Reason)
+	}
+	return table.Flush()
 }

@@ -27,6 +27,8 @@ const reportRows, reportFailed = 20, 5
 
 func reportCommand(a *app) *cobra.Command {
 	var req api.ReportRequest
+	var since time.Duration
+	var asCSV bool
 	cmd := &cobra.Command{
 		Use:   "report",
 		Short: "The morning check: hosts that need a look, and every site",
@@ -36,9 +38,18 @@ that is away or full is one line, and long lists are cut short: --all and --json
 
 A backup is late after 26 hours, unless its job or "meshvault expect" says otherwise. The exit
 code is 0 whatever the report says: scripts should read "counts" and "sites_with_findings" from --json.
-A site that is rebuilding refuses it until it has the catalog of another.`,
+A site that is rebuilding refuses it until it has the catalog of another.
+
+With --since it is evidence for an auditor instead: for each dataset, how many nights were due and
+how many had a backup, which sites hold it, and its last test restore.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			switch {
+			case asCSV && (since == 0 || a.json):
+				return errors.New("--csv goes with --since, and not with --json")
+			case since > 0:
+				return a.reportEvidence(cmd.Context(), since, asCSV)
+			}
 			r, err := ask(cmd.Context(), a, api.Report, &req)
 			if err != nil {
 				return err
@@ -61,6 +72,8 @@ A site that is rebuilding refuses it until it has the catalog of another.`,
 		},
 	}
 	cmd.Flags().BoolVar(&req.All, "all", false, "list every dataset, failure and link")
+	addSince(cmd, &since, "count each dataset's nights in this `period`, such as 90d or 1y")
+	cmd.Flags().BoolVar(&asCSV, "csv", false, "with --since, write CSV for a spreadsheet")
 	return cmd
 }
 

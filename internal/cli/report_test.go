@@ -27,3 +27,11 @@ func TestTheMorningCheckOfABadNightFitsOnAScreen(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesStayTextInASpreadsheet(t *testing.T) {
+	for name, want := range map[string]string{"web-1": "web-1", "1st": "1st", "=1+1": "'=1+1", "@SUM(A1)": "'@SUM(A1)", "-x": "'-x", "007": "'007", "1e5": "'1e5", "3-4": "'3-4"} {
+		if got := evidenceCells([]api.DatasetEvidence{{Host: name, Dataset: name}})[1]; got[0] != want || got[1] != want {
+			t.Errorf("%q is written as %q", name, got)
+		}
+	}
+}

@@ -19,7 +19,7 @@ var withinScope = []string{
 	api.Snapshots.Path, api.Resolve.Path, api.FindLatest.Path, api.ListJobs.Path, api.Trash.Path, api.Hurry.Path,
 	api.Renew.Path, api.End.Path, api.Read.Path, api.Prepare.Path, api.Ahead.Path, api.Search.Path,
 	api.ListBuckets.Path, api.BucketPoints.Path,
-	api.Report.Path, api.Usage.Path, api.ListHosts.Path, api.ListRuns.Path, api.CentralJobs.Path,
+	api.Report.Path, api.Evidence.Path, api.Usage.Path, api.ListHosts.Path, api.ListRuns.Path, api.CentralJobs.Path,
 }
 
 func checkScope(caller trust.Identity, path string) error {

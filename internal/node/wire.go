@@ -121,6 +121,7 @@ func (n *node) wire() error {
 	}
 	n.run(guard.Run)
 	trail := audit.New(group, cat, mux, creds.Sealer(), chunks.Copies.Settle, log)
+	n.run(trail.Run)
 	n.run(testrestore.New(testrestore.Config{Catalog: cat.Snapshots, Group: group, Gossip: links, Chunks: chunks.Lenient, Idle: chunks.Activity.Idle, Mux: mux, Log: log}).Run)
 	trees := nameset.NewCache(mux.Memory)
 	intake := ingest.New(ingest.Config{

@@ -74,7 +74,7 @@ func TestAScopeHoldsForEveryCommandOnBothSidesOfACut(t *testing.T) {
 	w.contains(string(w.run(a, "operator", "add", "desk", "--role", "restorer", "--out", desk)), `"scope":"files-* print-?"`)
 	hidden := w.hides(ids["payroll"])
 	for _, site := range w.Sites {
-		for _, command := range []string{"snapshots", "trash", "report --all", "usage", "host list", "runs", "job list", "find *"} {
+		for _, command := range []string{"snapshots", "trash", "report --all", "report --since 7d", "usage", "host list", "runs", "job list", "find *"} {
 			text := string(harness.Exits(t, 0, site, nil, append(strings.Fields(command), "--profile", desk)...).Stdout)
 			w.contains(text, "files-1")
 			hidden(command, text)
@@ -133,7 +133,7 @@ func TestAScopeHoldsForEveryCallAndPage(t *testing.T) {
 		case slices.Contains(lists, path):
 			w.check(err)
 			hidden(path, fmt.Sprintf("%s", *reply))
-		case slices.Contains(namesNoHost, path):
+		case slices.Contains(namesNoHost, path), path == api.Evidence.Path: // The commands' test gives that one a period.
 		case err == nil || rpc.CodeOf(err) != rpc.Denied && !strings.Contains(err.Error(), "malformed request") && !strings.Contains(err.Error(), "doesn't serve"):
 			t.Errorf("%s is open to an operator with a scope: %v", path, err)
 		}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/test/harness"
@@ -19,6 +20,10 @@ import (
 
 // startCuttable starts two sites between which the link can be cut.
 func startCuttable(t *testing.T) (w *world, a, b *mesh.Site, network *links.Network) {
+	return startCuttableWith(t, "")
+}
+
+func startCuttableWith(t *testing.T, trash string) (w *world, a, b *mesh.Site, network *links.Network) {
 	t.Parallel()
 	network, err := links.New(links.Config{Topology: links.Standard(2)})
 	if errors.Is(err, links.ErrNoPrivilege) {
@@ -26,7 +31,7 @@ func startCuttable(t *testing.T) (w *world, a, b *mesh.Site, network *links.Netw
 	}
 	harness.Check(t, err)
 	t.Cleanup(network.Close)
-	w = startWith(t, mesh.Config{Network: network})
+	w = startWith(t, mesh.Config{Network: network, Trash: trash})
 	w.change(1 << 10)
 	return w, w.Sites[0], w.Sites[1], network
 }
@@ -238,4 +243,49 @@ func TestTheFleetIsSearchedAtItsNodes(t *testing.T) {
 	w.contains(signIn(w.Profile).ask(http.StatusOK, http.MethodGet, page), trashed[:8], "in the trash", old[:8])
 	signIn(viewer).ask(http.StatusForbidden, http.MethodGet, page)
 	harness.Exits(t, 12, b, nil, "find", "*", "--profile", viewer)
+}
+
+func TestEvidenceOutlivesSnapshotsAndAHostsHoldOutlivesACut(t *testing.T) {
+	w, a, b, network := startCuttableWith(t, "0s")
+	w.floorOff(a)
+	var ids []string
+	for _, nights := range []int{5, 4, 2, 1} {
+		ids = append(ids, w.saveAs(a, w.Profile, "--host", "007", "--time", time.Now().Add(-time.Duration(nights)*24*time.Hour).Format(time.DateTime)))
+	}
+	newest, first := w.saveAs(a, w.Profile, "--host", "007"), w.saveAs(a, w.Profile, "--host", "hr-1", "--wait-for", "all")
+	w.run(a, append([]string{"forget"}, ids...)...)
+	w.eventually("the trash to be freed", func() bool {
+		var trash []api.Trashed
+		return b.Ask(w.ctx, &trash, "trash") == nil && len(trash) == 0 && len(w.listed(b)) == 2
+	})
+	var rows []api.DatasetEvidence
+	if w.check(b.Ask(w.ctx, &rows, "report", "--since", "30d")); len(rows) != 2 || rows[0].Due != 6 || rows[0].Met != 5 || len(rows[0].Sites) != 2 {
+		t.Errorf("the evidence is %+v", rows)
+	}
+	text, _ := w.say(0, "report", "--since", "30d", "--csv")
+	w.contains(text, "host,dataset,due,met,", "\n'007,default,6,5,", "\nhr-1,default,1,1,")
+
+	w.run(a, "hold", newest, "--reason", "the auditor's sample")
+	network.Partition(b.Index)
+	w.refused(a, "takes a --reason", "hold", "--host", "hr-*", "--future")
+	for _, reason := range []string{"case 1", "case 2"} {
+		w.run(a, "hold", "--host", "hr-*", "--future", "--reason", reason)
+	}
+	later := w.saveAs(a, w.Profile, "--host", "hr-1")
+	w.refused(a, "case 1", "forget", later)
+	w.run(b, "forget", first)
+	viewer := w.grant("operator", "add", "vera", "--role", "viewer")
+	harness.Exits(t, 12, a, nil, "forget", newest, "--profile", viewer)
+	network.Heal()
+	w.run(a, "policy", "set", "short", "--host", "hr-*", "--delete-after", "1s", "--kit", w.Kit)
+	w.run(a, "hold", "--remove", "--host", "hr-*", "--future", "--reason", "case 1")
+	w.awaitOnly(a, newest, first, later)
+	w.contains(string(w.run(a, "hold", "--list")), "case 2")
+	w.run(a, "hold", "--remove", "--host", "hr-*", "--future", "--reason", "case 2")
+	w.awaitOnly(a, newest, first) // That one has just been undeleted.
+
+	w.contains(string(w.run(b, "audit", "--since", "1h")), "the auditor's sample", "refused: viewer vera", `"policy/end"`, later+" of hr-1/default")
+	if text := string(w.run(b, "audit", "--since", "1ms")); strings.TrimSpace(text) != "[]" {
+		t.Errorf("the last millisecond has %s", text)
+	}
 }

@@ -116,18 +116,21 @@ type Log struct {
 	// settle returns once what an operator has changed would outlast the data folders.
 	settle func(context.Context) error
 
-	group   *consensus.Group
-	catalog *catalog.Catalog
-	mux     *rpc.Mux
-	sealer  trust.Sealer
-	log     *slog.Logger
-	reads   seenReads
-	denials rate.Sometimes
+	group    *consensus.Group
+	catalog  *catalog.Catalog
+	mux      *rpc.Mux
+	sealer   trust.Sealer
+	log      *slog.Logger
+	reads    seenReads
+	denials  rate.Sometimes
+	refusals refusals
+	refused  chan Event
 }
 
 // New serves the log on mux, and records the calls that mux serves.
 func New(group *consensus.Group, cat *catalog.Catalog, mux *rpc.Mux, sealer trust.Sealer, settle func(context.Context) error, log *slog.Logger) *Log {
 	l := &Log{group: group, catalog: cat, mux: mux, sealer: sealer, settle: settle, log: log, denials: rate.Sometimes{First: 100, Interval: time.Second}}
+	l.refused = make(chan Event, refusalsPerHour)
 	api.Audit.Handle(mux, l.List)
 	mux.Intercept(l.intercept)
 	mux.Observe(l.logDenial)
@@ -153,6 +156,11 @@ func (l *Log) List(ctx context.Context, req *api.AuditRequest) (*api.AuditRespon
 	topic := operatorsTopic
 	if req.Hosts {
 		topic = hostsTopic
+	}
+	if req.Log == api.RefusalsLog || req.Log == api.PoliciesLog {
+		topic = string(req.Log)
+	} else if req.Log != "" {
+		return nil, rpc.Errorf(rpc.Invalid, "there is no log %.80q", req.Log)
 	}
 	var resp api.AuditResponse
 	l.group.Look(func(r kv.Reader) {

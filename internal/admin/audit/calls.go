@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -47,13 +48,7 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 		return l.recordNames(ctx, call, handle)
 	}
 	if id, reads := snapshotRead(call.Body); reads {
-		if err := handle(); err != nil {
-			return err
-		}
-		if onlySearches(ctx, call) {
-			return l.RecordSearch(ctx, "")
-		}
-		return l.RecordRead(ctx, id)
+		return l.readSnapshot(ctx, id, call, handle)
 	}
 	if req, ok := call.Body.(*api.SearchRequest); ok {
 		return l.searchAtNode(ctx, req, handle)
@@ -111,6 +106,17 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 	return l.recordFailure(ctx, e, err)
 }
 
+// readSnapshot runs a call that hands out part of a snapshot. The reply is withheld unless the log has its entry.
+func (l *Log) readSnapshot(ctx context.Context, id record.ID, call rpc.Request, handle func() error) error {
+	if err := handle(); err != nil {
+		return err
+	}
+	if onlySearches(ctx, call) {
+		return l.RecordSearch(ctx, "")
+	}
+	return l.RecordRead(ctx, id)
+}
+
 // recordChange runs a call that has declared its change. The entry comes first, so that no crash leaves the change without one.
 func (l *Log) recordChange(ctx context.Context, change api.AuditedChange, call rpc.Request, handle func() error) error {
 	e := NewEvent(ctx, change.Action, change.Detail)
@@ -159,10 +165,10 @@ func describeCheck(c *api.CheckResponse) string {
 		c.Snapshots, c.DamagedSnapshots, c.BadShards, len(c.SkippedNodes), c.ReadBytes)
 }
 
-// logDenial puts refusals of access in the node's own log only. Anyone can
-// cause one, and so must not be able to fill the mesh's.
+// logDenial puts refusals of access in the node's own log, and some in the mesh's.
 func (l *Log) logDenial(o rpc.Outcome) {
 	if rpc.CodeOf(o.Err) == rpc.Denied {
+		l.Refused(o.Caller, strings.TrimPrefix(o.Path, "/v1/"), o.Err)
 		l.denials.Do(func() {
 			l.log.Warn("denied", "method", o.Path, "caller", o.Caller.String(), "key", o.Caller.Key, "reason", o.Err)
 		})

@@ -12,7 +12,7 @@ import (
 // unaudited are the calls that hosts or viewers may make, and whose requests are not api.Audited.
 var unaudited = strings.Fields(
 	// These change nothing.
-	`Ahead Audit Await AwaitVerdict BucketPoints Completeness ConsoleLink Credentials Expectations FindLatest Identify ListBuckets
+	`Ahead Audit Await AwaitVerdict BucketPoints Completeness ConsoleLink Credentials Evidence HostHolds Expectations FindLatest Identify ListBuckets
 	ListJobs ListLimits ListPolicies ListQuotas ListSites Lost Nights Ping PlanPolicies Prepare PreviewForget Read Report Resolve
 	Signatures Snapshots Status Trash Usage WeighNode CentralJobs ListHosts ListRuns MatchHosts Poll AskFence ListPlacement PlanPlacement ` +
 		// These only prepare a call that is recorded.

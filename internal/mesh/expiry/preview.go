@@ -14,6 +14,9 @@ func (e *Expiry) previewForget(ctx context.Context, req *api.IDs) (*api.ForgetPr
 	if err := checkCount(len(req.IDs)); err != nil {
 		return nil, err
 	}
+	if err := e.checkHostHolds(ctx, req.IDs); err != nil {
+		return nil, err
+	}
 	c, preview := e.config.Catalog, &api.ForgetPreview{Snapshots: []api.Brief{}, Emptied: []string{}}
 	return preview, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		going, datasets := map[record.ID]bool{}, map[catalog.DatasetName]bool{}

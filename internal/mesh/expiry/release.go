@@ -157,6 +157,7 @@ func (e *Expiry) releaseDue(ctx context.Context, wanted func(kv.Reader) bool) (w
 		var next time.Duration
 		orphans, next = c.Retrials.Orphaned(r, due, time.Duration(e.examined.Load()))
 		e.examined.Store(int64(next))
+		orphans = append(orphans, e.heldWithHosts(r, due)...)
 		if len(due) == 0 {
 			successors = c.Retrials.NewSuccessors(r, e.config.Trash)
 		}
@@ -164,7 +165,7 @@ func (e *Expiry) releaseDue(ctx context.Context, wanted func(kv.Reader) bool) (w
 	var err error
 	switch {
 	case len(orphans) > 0:
-		e.config.Log.Warn("undeleting snapshots that a policy expired while their successors were being forgotten", "snapshots", len(orphans), "first", orphans[0].Short())
+		e.config.Log.Warn("undeleting snapshots whose hosts are on hold, or that a policy expired while their successors were being forgotten", "snapshots", len(orphans), "first", orphans[0].Short())
 		_, err = e.commands.undelete.Propose(ctx, e.config.Group, &api.IDs{IDs: orphans})
 	case len(floor) > 0:
 		_, err = e.commands.prolong.Propose(ctx, e.config.Group, &floor)

@@ -42,7 +42,7 @@ func (e *Expiry) proposer(command consensus.Command[api.IDs, rpc.Empty], needsSy
 		if err := e.prepare(ctx, req.IDs, needsSync); err != nil {
 			return nil, err
 		}
-		return command.Propose(ctx, e.config.Group, req)
+		return command.Propose(ctx, e.config.Group, &api.IDs{IDs: req.IDs, Lives: req.Lives})
 	}
 }
 
@@ -73,6 +73,9 @@ func (e *Expiry) forget(ctx context.Context, req *api.IDs) (*rpc.Empty, error) {
 	e.config.Group.Look(func(r kv.Reader) { heard = ledger.Vector(r) })
 	freed := rpc.CodeOf(err) == rpc.NotFound && len(req.Lives) > 0 && !slices.ContainsFunc(req.Lives, func(born record.Dot) bool { return !heard.Has(born) })
 	if err != nil && !freed {
+		return nil, err
+	}
+	if err := e.checkHostHolds(ctx, req.IDs); err != nil {
 		return nil, err
 	}
 	return e.commands.forget.Propose(ctx, e.config.Group, e.withTwins(*req))
@@ -220,6 +223,9 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 	c := e.config.Catalog
 	// The snapshots may have been forgotten, or undeleted, elsewhere a moment ago.
 	if _, err := e.catchUpWithAll(ctx); err != nil {
+		return nil, err
+	}
+	if err := e.checkHostHolds(ctx, req.IDs); err != nil {
 		return nil, err
 	}
 	if err := e.config.Group.Decide(ctx, func(ctx context.Context) (err error) {

@@ -108,7 +108,7 @@ func (p *planner) markLimits(series []*candidate) {
 
 // protectedFor returns for how long at least a hold, a lock or an undelete keeps a snapshot, or zero.
 func (p *planner) protectedFor(c *candidate) (left time.Duration) {
-	if c.Held {
+	if c.Held || p.holds.On(&c.Snapshot) != nil {
 		return math.MaxInt64
 	}
 	if !c.LockedUntil.IsZero() {

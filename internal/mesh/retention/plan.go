@@ -35,6 +35,7 @@ type planner struct {
 	jobs *oldJobs
 	// unread are the datasets that jobs could not answer for.
 	unread [][]catalog.Entry
+	holds  Holds
 	// register and retiring, which may be nil, are for limitsOf.
 	register Register
 	retiring *api.Retirement
@@ -227,6 +228,9 @@ func (p *planner) keep(policy *policy, all []*candidate, series []dated, grade f
 func (p *planner) keepProtected(c *candidate) {
 	if c.Held {
 		c.keep("held")
+	}
+	if hold := p.holds.On(&c.Snapshot); hold != nil {
+		c.keep("held with its host, for " + hold.Reason)
 	}
 	if !c.LockedUntil.IsZero() {
 		c.keep("locked until " + c.LockedUntil.In(p.zones[0]).Format(time.DateTime+" MST"))

@@ -63,6 +63,8 @@ func New(config Config) *Retention {
 	api.TurnFloorOn.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOn)))
 	api.TurnFloorOff.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOff)))
 	api.SetLongestLock.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.setLongestLock)))
+	api.HoldHosts.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.holdHosts)))
+	api.HostHolds.Handle(config.Mux, t.listHolds)
 	api.RetireHosts.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.retire)))
 	api.PlanPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.afterVerdicts(t.preview)))
 	api.ApplyPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.afterVerdicts(t.apply)))
@@ -80,7 +82,11 @@ func thinCommand(c *catalog.Catalog) consensus.Command[catalog.Thinning, record.
 	return consensus.Command[catalog.Thinning, record.Vector]{
 		Kind: "catalog.displace.2",
 		Apply: func(tx kv.Tx, _ consensus.Position, t *catalog.Thinning) (*record.Vector, error) {
+			logExpired := watchExpiries(c, tx, t)
 			knew, err := c.Lives.Thin(tx, *t)
+			if err == nil {
+				err = logExpired()
+			}
 			return &knew, err
 		},
 	}
@@ -150,7 +156,11 @@ func (t *Retention) thin(ctx context.Context, req *api.PlanRequest, over dataset
 		return resp, err
 	}
 	return resp, consensus.InParts(ctx, t.config.Group, thinning, due.going, func(ctx context.Context, part []*candidate) error {
-		recorded, err := thinCommand(t.config.Catalog).Propose(ctx, t.config.Group, new(thinningOf(part, due.knew)))
+		decision := thinningOf(part, due.knew)
+		if t.config.Group.Format() >= 6 {
+			decision.Date = clock.Now().Unix()
+		}
+		recorded, err := thinCommand(t.config.Catalog).Propose(ctx, t.config.Group, &decision)
 		if err == nil {
 			due.knew = *recorded
 		}

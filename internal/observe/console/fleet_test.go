@@ -101,6 +101,18 @@ func BenchmarkFleet(b *testing.B) {
 		_, err := api.Report.Call(b.Context(), admin, node.Addr, &api.ReportRequest{All: true})
 		check(err)
 	})
+	run("report --since 30d", func() {
+		_, err := api.Evidence.Call(b.Context(), admin, node.Addr, &api.EvidenceRequest{Since: 30 * 24 * time.Hour})
+		check(err)
+	})
+	run("plan all", func() {
+		req := &api.PlanRequest{With: &api.SetPolicyRequest{Policy: api.Policy{Name: "p", Hosts: []string{"*"}, Keep: map[api.Period]int{api.Daily: 14}}}}
+		for more := true; more; more = req.After != [2]string{} {
+			page, err := api.PlanPolicies.Call(b.Context(), admin, node.Addr, req)
+			check(err)
+			req.After = page.Next
+		}
+	})
 	for name, page := range map[string]string{
 		"overview": "/", "last page of hosts": "/hosts?page=120", "search": "/hosts?q=host-119", "history": "/dataset?host=host-06000&name=default",
 	} {

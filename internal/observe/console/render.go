@@ -96,6 +96,7 @@ func (c *console) refuse(v *visit, err error) {
 		code, title = http.StatusUnauthorized, "Sign in"
 	case kind == rpc.Denied:
 		code, title = http.StatusForbidden, "Not allowed"
+		c.Audit.Refused(v.user, "console"+v.URL.Path, err)
 	case kind == rpc.NotFound || errors.Is(err, manifest.ErrNotFound):
 		code, title = http.StatusNotFound, "Not found"
 	case kind == rpc.Invalid:

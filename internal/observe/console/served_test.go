@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
+	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/observe/report"
 	"github.com/meshvault/meshvault/internal/observe/status"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -43,7 +44,7 @@ func serve(tb testing.TB, extra func(*catalog.Catalog) consensus.AnyCommand, sit
 		Loopback: true,
 		Sites:    sites, Nodes: 1,
 		Commands: func(cat *catalog.Catalog) []consensus.AnyCommand {
-			return slices.Concat(Commands(), usage.Commands(cat.Log), report.Commands(cat), access.Register{Catalog: cat}.Commands(), []consensus.AnyCommand{audit.Command(cat.Log), freeSome(cat), extra(cat)})
+			return slices.Concat(Commands(), usage.Commands(cat.Log), report.Commands(cat), access.Register{Catalog: cat}.Commands(), retention.Commands(cat), []consensus.AnyCommand{audit.Command(cat.Log), freeSome(cat), extra(cat)})
 		},
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			reporter, log := &status.Reporter{Site: s.Catalog.Site, Group: n.Group}, slog.New(slog.DiscardHandler)
@@ -51,6 +52,7 @@ func serve(tb testing.TB, extra func(*catalog.Catalog) consensus.AnyCommand, sit
 			space := func(context.Context) store.Space { return store.Space{} }
 			meter := usage.New(usage.Config{Space: space, Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client})
 			n.Go(meter.Run)
+			retention.New(retention.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Register: access.Register{Catalog: s.Catalog}.Enrolment})
 			morning := report.New(report.Config{StoredBytes: func() uint64 { return 0 }, FloorGrowth: func(context.Context) (uint64, error) { return 0, nil },
 				Fleet: &meter.Fleet, Unsaved: meter.Unsaved, AwaitVerdicts: func(context.Context) {}, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux})
 			if s.Catalog.Site == sites[0] {

@@ -86,6 +86,7 @@ func New(config Config) *Service {
 		}
 		return all, err
 	})
+	api.Evidence.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.evidence))
 	api.Nights.Handle(s.Mux, s.nights)
 	failures.Book{Catalog: s.Catalog}.Serve(s.Group, s.Mux, func(r kv.Reader, host, dataset string) time.Duration {
 		return lateAfter(loadExpectations(r).of(host, dataset))

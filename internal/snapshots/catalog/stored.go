@@ -231,6 +231,7 @@ func (u *update) write(s *stored) {
 		u.tx.Delete(table.Snapshots.Key().ID(s.id))
 		u.freed = append(u.freed, &s.snapshot)
 		u.freeCost(s)
+		u.noteFreedHour(s)
 		u.dropShortCut(s)
 		takeLock(u.tx, s.id)
 		u.tx.Delete(table.Verdicts.Key().ID(s.id))

@@ -33,6 +33,8 @@ type Thinning struct {
 	Displaced []Displacement
 	// Ended are past an age limit.
 	Ended []record.ID `cbor:",omitzero" format:"6"`
+	// Date, in Unix seconds, is for the audit log. Without one there is no entry.
+	Date int64 `cbor:",omitzero" format:"6"`
 	// Kept are the snapshots that it counts on.
 	Kept []record.ID
 }

@@ -1,0 +1,142 @@
+package report
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meshvault/meshvault/internal/admin/access"
+	"github.com/meshvault/meshvault/internal/admin/jobs"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/retention"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+const (
+	// grace is how long after its usual time a backup is missed.
+	grace = api.DefaultLateAfter - day
+	// evidenceReaders is how many datasets are read at a time.
+	evidenceReaders = 4
+)
+
+func (s *Service) evidence(ctx context.Context, req *api.EvidenceRequest) (*api.EvidenceResponse, error) {
+	if req.Since <= 0 || req.Since > api.MaxLock {
+		return nil, rpc.Errorf(rpc.Invalid, "the period is more than 0s, and at most 100y")
+	}
+	hosts, resp := s.Hosts(ctx, 0), &api.EvidenceResponse{Datasets: []api.DatasetEvidence{}}
+	var expected expectations
+	var book *jobs.Book
+	var retired map[string]time.Time
+	s.Group.Look(func(r kv.Reader) {
+		expected, book, resp.Remembers = loadExpectations(r), jobs.Load(r), s.Catalog.Trash.Elapsed(r)
+		retired = retention.Retired(r, access.Register{Catalog: s.Catalog}.Enrolment)
+	})
+	for _, row := range hosts.Datasets {
+		if !row.Bucket {
+			resp.Datasets = append(resp.Datasets, api.DatasetEvidence{
+				Host: row.Host, Dataset: row.Dataset, LastBackup: row.LastBackup, TestRestore: row.TestRestore, Findings: row.Findings,
+				Sites: append([]string{}, row.Sites...), Away: append([]string{}, row.Away...),
+			})
+		}
+	}
+	slices.SortFunc(resp.Datasets, func(a, b api.DatasetEvidence) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset))
+	})
+	from, reading := hosts.Time.Add(-req.Since), new(errgroup.Group)
+	reading.SetLimit(evidenceReaders)
+	for i := 0; i < len(resp.Datasets) && ctx.Err() == nil; i++ {
+		row := &resp.Datasets[i]
+		p := period{from: from, to: hosts.Time, lastDue: hosts.Time.Add(-grace), every: nightsApart(expected.of(row.Host, row.Dataset), book.Job(row.Host, row.Dataset))}
+		if date, is := retired[row.Host]; is && date.Before(p.lastDue) {
+			p.lastDue = date
+		}
+		reading.Go(func() error {
+			if row.Dataset != "" {
+				s.Group.Look(func(r kv.Reader) {
+					row.Due, row.Met = p.count(s.backupTimes(r, catalog.DatasetName{Host: row.Host, Dataset: row.Dataset}, from))
+				})
+			}
+			return nil
+		})
+	}
+	return resp, cmp.Or(reading.Wait(), ctx.Err())
+}
+
+// nightsApart returns after how many nights without a backup a dataset has missed one, or zero if none is expected.
+func nightsApart(e api.Expectation, job *api.CentralJob) int {
+	if job != nil && e.Hosts == "" {
+		e.Within = job.LateAfter()
+	}
+	if e.Never || e.Within == 0 {
+		return 0
+	}
+	return max(1, int(e.Within/day))
+}
+
+// backupTimes returns when a dataset was backed up, in no order: since a date, and at least once before that if it ever was.
+func (s *Service) backupTimes(r kv.Reader, name catalog.DatasetName, from time.Time) []time.Time {
+	times := slices.Collect(catalog.FreedHours(r, name))
+	for _, list := range []iter.Seq[catalog.Entry]{s.Catalog.Snapshots.Dataset(r, name.Host, name.Dataset), s.Catalog.Snapshots.Imports(r, name)} {
+		older := 0
+		for e := range list {
+			if times = append(times, e.Snapshot.Time); e.Snapshot.Time.Before(from) {
+				if older++; older == 2 { // One may have been dated by a wrong clock.
+					break
+				}
+			}
+		}
+	}
+	return times
+}
+
+// period is the time for which a dataset's nights are counted.
+type period struct {
+	from, to time.Time
+	// lastDue is the latest usual time for which a backup can have been missed, and every is nightsApart.
+	lastDue time.Time
+	every   int
+}
+
+// count returns how many nights were due and met. A night is the 24 hours around the dataset's usual time
+// of day, so that no time zone matters, and no job runs at a night's edge. None is due before the first backup.
+func (p period) count(times []time.Time) (due, met int) {
+	times = slices.DeleteFunc(times, func(t time.Time) bool { return t.After(p.to.Add(time.Hour)) })
+	if len(times) == 0 {
+		return 0, 0
+	}
+	var x, y float64
+	for _, t := range times {
+		sin, cos := math.Sincos(2 * math.Pi * daysOf(t))
+		x, y = x+cos, y+sin
+	}
+	usual := math.Atan2(y, x) / (2 * math.Pi)
+	had, first, last := map[int]bool{}, math.MaxInt, math.MinInt
+	begin, end := int(math.Ceil(daysOf(p.from)-usual)), int(math.Floor(daysOf(p.lastDue)-usual))
+	for _, t := range times {
+		night := int(math.Round(daysOf(t) - usual))
+		if had[night], first = true, min(first, night); !t.Before(p.from) {
+			begin, last = min(begin, night), max(last, night)
+		}
+	}
+	for night, previous := first, first; night <= max(end, last); night++ {
+		if !had[night] && (p.every == 0 || night-previous < p.every || night > end) {
+			continue
+		}
+		if previous = night; night >= begin {
+			if due++; had[night] {
+				met++
+			}
+		}
+	}
+	return due, met
+}
+
+// daysOf counts from 1970, and takes any earlier date as that.
+func daysOf(t time.Time) float64 { return float64(max(0, t.Unix())) / day.Seconds() }
