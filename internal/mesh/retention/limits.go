@@ -133,7 +133,7 @@ func checkLimit(r kv.Reader, length time.Duration, kit bool) error {
 	return nil
 }
 
-// checkUncovering refuses to replace a policy, or with a nil next to remove it, if that would let a shorter limit
+// checkUncovering refuses to replace a policy, or with a nil next to remove it, if that could let a policy or a retirement
 // of the recovery kit end some dataset's snapshots sooner. Otherwise a stolen profile could get below the floor.
 func (t *Retention) checkUncovering(r kv.Reader, name string, next *api.Policy) error {
 	all, err := stored(r)
@@ -141,20 +141,45 @@ func (t *Retention) checkUncovering(r kv.Reader, name string, next *api.Policy) 
 		return nil //nolint:nilerr // A policy of a newer version can only be removed, and until then nothing expires.
 	}
 	for _, old := range all.Policies {
-		for _, short := range all.Policies {
-			if old.Name != name || short.Name == name || !short.WithKit || short.DeleteAfterSeconds > old.DeleteAfterSeconds {
+		if old.Name != name || old.DeleteAfterSeconds == 0 {
+			continue
+		}
+		for d := range t.config.Catalog.Snapshots.Datasets(r, catalog.DatasetName{}) {
+			if !old.Covers(d.Host, d.Dataset) || next != nil && next.DeleteAfterSeconds >= old.DeleteAfterSeconds && next.Covers(d.Host, d.Dataset) {
 				continue
 			}
-			for d := range t.config.Catalog.Snapshots.Datasets(r, catalog.DatasetName{}) {
-				if stays := next != nil && next.DeleteAfterSeconds >= old.DeleteAfterSeconds && next.Covers(d.Host, d.Dataset); !stays &&
-					old.Covers(d.Host, d.Dataset) && short.Covers(d.Host, d.Dataset) {
-					return rpc.Errorf(rpc.Denied, "policy %s keeps policy %s from ending the snapshots of %s/%s after %s, so this change takes the recovery kit: add --kit KIT",
-						name, short.Name, d.Host, d.Dataset, config.Duration(short.DeleteAfter()))
-				}
+			if slices.ContainsFunc(all.Policies, func(p api.Policy) bool {
+				return p.Name != name && p.WithKit && p.DeleteAfterSeconds <= old.DeleteAfterSeconds && p.Covers(d.Host, d.Dataset)
+			}) || slices.ContainsFunc(storedRetirements(r, d.Host), func(rt retirement) bool { return rt.WithKit }) {
+				return errUncovers("policy "+name, d)
 			}
 		}
 	}
 	return nil
+}
+
+// checkShortening is checkUncovering for a retirement that replaces those of its host.
+func (t *Retention) checkShortening(r kv.Reader, host string, next *retirement) error {
+	if !slices.ContainsFunc(storedRetirements(r, host), func(old retirement) bool { return old.Keep > next.Keep }) {
+		return nil
+	}
+	all, err := stored(r)
+	if err != nil {
+		return err
+	}
+	for d := range t.config.Catalog.Snapshots.Datasets(r, catalog.DatasetName{Host: host}) {
+		if d.Host != host {
+			break
+		}
+		if slices.ContainsFunc(all.Policies, func(p api.Policy) bool { return p.WithKit && p.Covers(d.Host, d.Dataset) }) {
+			return errUncovers("the host's retirement", d)
+		}
+	}
+	return nil
+}
+
+func errUncovers(what string, d catalog.DatasetName) error {
+	return rpc.Errorf(rpc.Denied, "%s holds back a limit that the recovery kit has set for %s/%s, so this change takes the kit too: add --kit KIT", what, d.Host, d.Dataset)
 }
 
 // expiringBytes estimates what a planned series' expiring snapshots hold alone. added has what each backup stored.

@@ -121,3 +121,20 @@ func TestAProfileAloneGetsNothingBelowTheFloor(t *testing.T) {
 	withKit(m, m.a, api.RemovePolicy, &api.PolicyName{Name: "legal"})
 	m.awaitEnd()
 }
+
+func TestAProfileAloneLiftsNoLimitBetweenAPolicyAndARetirement(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	m := startLimited(t)
+	ctx, admin, addr := t.Context(), m.Client(m.Admin(), rpc.Options{}), m.a.Leader().Addr
+	call(m, m.a, api.SetPolicy, limitOf("legal", "web", uint32(7*year/time.Second), false))
+	withKit(m, m.a, api.RetireHosts, retirementOf(0, true))
+	if _, err := api.RemovePolicy.Call(ctx, admin, addr, &api.PolicyName{Name: "legal"}); err == nil || rpc.CodeOf(err) != rpc.Denied {
+		t.Errorf("removing the policy that holds back the kit's retirement: %v", err)
+	}
+	withKit(m, m.a, api.RetireHosts, retirementOf(10*year, true))
+	withKit(m, m.a, api.SetPolicy, limitOf("legal", "web", 1, true))
+	if _, err := api.RetireHosts.Call(ctx, admin, addr, retirementOf(year, false)); err == nil || rpc.CodeOf(err) != rpc.Denied {
+		t.Errorf("shortening the retirement that holds back the kit's policy: %v", err)
+	}
+	call(m, m.a, api.RetireHosts, retirementOf(11*year, false))
+}

@@ -81,6 +81,10 @@ func decodeRetirements(values [][]byte) (all []retirement) {
 	return all
 }
 
+func storedRetirements(r kv.Reader, host string) []retirement {
+	return decodeRetirements(settings.ValuesOf(r, retirementTopic, host))
+}
+
 // Retired returns the hosts that have been retired and not enrolled since, and when.
 func Retired(r kv.Reader, register Register) map[string]time.Time {
 	hosts := map[string]time.Time{}
@@ -105,7 +109,7 @@ func (p *planner) retirementsOf(r kv.Reader, host string) (all []limit, covers f
 	if rt := p.retiring; rt != nil { // The planner's clocks have been put forward.
 		return []limit{{describe(rt.Keep), rt.Keep, rt.WithKit, p.now.Add(-rt.Keep), p.elapsed - rt.Keep}}, func(*record.Snapshot) bool { return true }
 	}
-	retirements := decodeRetirements(settings.ValuesOf(r, retirementTopic, host))
+	retirements := storedRetirements(r, host)
 	for _, rt := range retirements {
 		heard, noted := kv.Load[time.Duration](r, heardKey(rt.Key))
 		if !noted {
@@ -157,6 +161,9 @@ func (t *Retention) retire(ctx context.Context, req *api.RetireHostsRequest) (*r
 	if err := t.config.Group.Read(ctx, func(r kv.Reader) error {
 		for _, host := range req.Hosts {
 			rt, err := t.retirementOf(r, host, req.Retirement)
+			if err == nil && !byKit(ctx) {
+				err = t.checkShortening(r, host, rt)
+			}
 			if err != nil {
 				return err
 			}
