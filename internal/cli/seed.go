@@ -12,6 +12,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/seed"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
@@ -91,6 +92,9 @@ then, as far as the disks have room, all that it last said that it had.`,
 				export.From, export.Tally, whole = site, tally, export.All || !unheard
 				if err = export.Run(cmd.Context()); err == nil && !whole && !backlog {
 					whole, err = a.exportTheRest(cmd.Context(), export)
+				}
+				for id := range tally.Gone.Range {
+					a.messages.Printf("warning: snapshot %s left site %s during the export, so the disks may lack some of its data", id.(record.ID).Short(), site.Name)
 				}
 				return err
 			})

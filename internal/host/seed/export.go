@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -23,6 +24,8 @@ var ErrDisksFull = errors.New("the disks are full; run the same command with ano
 type Tally struct {
 	// Bytes are as on the disks.
 	Snapshots, Chunks, Bytes atomic.Uint64
+	// Gone has the IDs of the snapshots that left the site while they were being exported. The links bring what that has left out.
+	Gone sync.Map
 }
 
 // Export is the writing of what one site lacks of the hosts that it keeps.
@@ -55,6 +58,7 @@ func (e *Export) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, e.names.close()) }()
+	e.mayMiss = true
 	writers, err := e.openDisks(ctx)
 	if err != nil {
 		return err
@@ -173,7 +177,9 @@ func (e *Export) planDataset(ctx context.Context, dataset []api.SnapshotInfo, st
 	}
 	for _, info := range dataset {
 		if !held(info) {
-			if err := e.planSnapshot(ctx, e.From, info, start); err != nil {
+			if err := e.planSnapshot(ctx, e.From, info, start); e.misses(info.ID, err) {
+				continue
+			} else if err != nil {
 				return err
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 const (
@@ -36,6 +37,17 @@ type shipment struct {
 	nodesTwice bool
 	// old, if set, has chunks that are not among the names until they have been read.
 	old *oldChunks
+	// mayMiss lets it go on without a snapshot that the site has dropped or freed meanwhile.
+	mayMiss bool
+}
+
+// misses reports whether an error only says that a snapshot has gone, and tallies that.
+func (s *shipment) misses(id record.ID, err error) bool {
+	if !s.mayMiss || rpc.CodeOf(err) != rpc.NotFound {
+		return false
+	}
+	s.tally.Gone.Store(id, true)
+	return true
 }
 
 func newShipment(scratch string, tally *Tally) (*shipment, error) {
@@ -99,7 +111,9 @@ func (s *shipment) produce(ctx context.Context, plan planner, packs chan<- seale
 	err := plan(ctx, func(r read) {
 		group.Go(func() error {
 			p, err := s.seal(ctx, r)
-			if err != nil {
+			if s.misses(r.snapshot, err) {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			select {
