@@ -1,5 +1,5 @@
 // Package surplus drops the copies that a site has of hosts which it does not keep. Its leader
-// asks their keepers whether they show them, and any node answers such questions.
+// asks their keepers whether they show them, and the leaders of those answer.
 // catalog.Surplus has the rules, and package collect reclaims the space.
 package surplus
 
@@ -35,6 +35,7 @@ const (
 
 var (
 	askShown = rpc.Method[catalog.Question, []record.ID]{Path: "/v1/mesh/shown", Allow: rpc.MeshNodes}
+	passOn   = rpc.Method[catalog.Question, []record.ID]{Path: "/v1/surplus/shown", Allow: rpc.SiteNodes}
 	dropping = &consensus.Bulk{Least: 32, Most: 128}
 )
 
@@ -45,6 +46,10 @@ type Config struct {
 	Group  *consensus.Group
 	Gossip *gossip.Gossip
 	Mux    *rpc.Mux
+	// Client reaches the nodes of this site.
+	Client *rpc.Client
+	// CheckRot is gate.Gate.CheckRot.
+	CheckRot func(ctx context.Context, e, sound *catalog.Entry) error
 	// Trash is the site's trash period.
 	Trash time.Duration
 	// Settle returns once the site's disks alone would list all that this node shows.
@@ -53,13 +58,19 @@ type Config struct {
 }
 
 // Service is one node's part.
-type Service struct{ config Config }
+type Service struct {
+	config Config
+	vetter vetter
+}
 
 // New answers the other sites on config.Mux. Run does the leader's work.
 func New(config Config) *Service {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	s := &Service{config}
-	askShown.Handle(config.Mux, s.answer)
+	s := &Service{config: config, vetter: vetter{wake: make(chan struct{}, 1), sound: map[record.ID]time.Time{}}}
+	askShown.Handle(config.Mux, func(ctx context.Context, q *catalog.Question) (*[]record.ID, error) {
+		return consensus.CallLeader(ctx, config.Group, config.Client, passOn, q) // It remembers the looks for rot.
+	})
+	passOn.Handle(config.Mux, s.answer)
 	return s
 }
 
@@ -80,6 +91,7 @@ func (s *Service) answer(ctx context.Context, q *catalog.Question) (*[]record.ID
 		changed := s.config.Group.Changed()
 		err := s.config.Group.Read(ctx, func(r kv.Reader) (err error) {
 			shown, err = s.config.Catalog.Surplus.Answer(r, q)
+			shown = s.vetted(r, shown)
 			return err
 		})
 		if err == nil {
@@ -130,6 +142,9 @@ func (w *watch) advance(c *catalog.Catalog, r kv.Reader) {
 }
 
 func (s *Service) lead(ctx context.Context) {
+	var vetting sync.WaitGroup
+	defer vetting.Wait()
+	vetting.Go(func() { s.vet(ctx) })
 	var w watch
 	for rest := leastRest; wait.Sleep(ctx, rest); {
 		s.config.Group.Look(func(r kv.Reader) { w.advance(s.config.Catalog, r) })

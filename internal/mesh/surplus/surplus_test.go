@@ -2,6 +2,8 @@ package surplus_test
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +15,9 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/detect"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -141,5 +145,31 @@ func TestANewKeeperJudgesAgainWhatItHasAlready(t *testing.T) {
 			e, _ := b.Lookup(later.ID)
 			return !e.Verdict.Pending()
 		})
+	})
+}
+
+func TestAHostsOnlyKeeperLooksForRotBeforeItAnswers(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Idle: []string{"repair"}}) // No node scrubs or audits.
+		a, b := sites[0], sites[1]
+		file := manifesttest.File()
+		for _, c := range storetest.Chunks(1, 64, 16<<10) {
+			file.Parts = append(file.Parts, string(c.Data))
+		}
+		tree := meshtest.Build(manifesttest.Tree{"/file": file})
+		a.Upload(&meshtest.Snapshot{Chunks: maps.Collect(func(yield func(chunk.Name, []byte) bool) { // The manifest gets another pack.
+			for _, c := range storetest.Chunks(1, 64, 16<<10) {
+				yield(c.Name, c.Data)
+			}
+		})})
+		p := a.Lead().Store.Table.Pack(a.Lead().Store.Table.Summary().Last)
+		snap := a.Save(tree)
+		b.AwaitListed(snap, 2)
+		for i, shard := range p.Shards {
+			holder := a.Nodes[slices.IndexFunc(a.Nodes, func(n *consensustest.Node) bool { return n.Group.Self().ID == shard.Node })]
+			storetest.Editor(t, a.Parts(holder).Store.Keeper.Shards, p, i)(holder.FS, storetest.Erase)
+		}
+		m.KeepAt("a")
+		stays(t, b, snap, "that has rotted at its only keeper")
 	})
 }

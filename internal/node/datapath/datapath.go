@@ -143,7 +143,9 @@ func Open(cfg Config) (*Parts, error) {
 		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Log: log,
 		Clock: clock, Meter: p.Meter, Sealer: cfg.Credentials.Sealer(),
 	})
-	p.Surplus = surplus.New(surplus.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Trash: cfg.Trash, Settle: chunks.Copies.Settle, Log: log})
+	p.Surplus = surplus.New(surplus.Config{
+		Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Client: client, CheckRot: p.Gate.CheckRot, Trash: cfg.Trash, Settle: chunks.Copies.Settle, Log: log,
+	})
 	p.Across = across.New(across.Config{Group: group, Catalog: cat, Buckets: p.Buckets, Gossip: p.Gossip, Trash: cfg.Trash, Mux: mux, Log: log})
 	return p, nil
 }

@@ -52,6 +52,13 @@ type Reuse struct {
 	OnlyIfSmall bool
 	// whileOpen is for a look ahead that reads only if there is more, and only while the pin is open.
 	whileOpen bool
+	// sound, if set, is a snapshot that has just been checked. It takes the place of one that another site lists.
+	sound *catalog.Entry
+}
+
+// CheckRot is CheckReuse for all of a listed snapshot that is not in another, which may be zero and has just passed this check.
+func (g *Gate) CheckRot(ctx context.Context, e, sound *catalog.Entry) error {
+	return g.CheckReuse(ctx, Reuse{Snapshot: &e.Snapshot, sound: sound})
 }
 
 // CheckReuse looks for silent rot in the old data that a snapshot reuses, unless that has three spares, or another site
@@ -194,6 +201,9 @@ func (c *rotCheck) findBetterCopy(ctx context.Context) bool {
 // With orSilent, silentCopies other sites will do instead. None frees a snapshot while this site shows it.
 // Only keepers count, since any other site drops its copy on the word of this one.
 func (g *Gate) copiedElsewhere(ctx context.Context, u Reuse, orSilent bool) (found catalog.Entry) {
+	if u.sound != nil {
+		return *u.sound
+	}
 	counted := g.counted(ctx) // This comes first, so that the catalog is no older.
 	g.group.Look(func(r kv.Reader) {
 		c, ruled := g.rules.Catalog, catalog.Ruled(r)
