@@ -146,12 +146,21 @@ func TestNoContentOrNameCrossesAFence(t *testing.T) {
 	}
 
 	// A keeper loses the file, and names it in its status.
-	f.harm(f.a, os.Remove)
+	f.heal(f.a)
 	kill(f.b.Nodes...)
 	kill(f.a.Nodes...)
+	f.harm(f.a, func(path string) error { // The file's content comes first in a volume, and its name later.
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) < 2<<20 {
+			return err
+		}
+		_, _ = rand.Read(data[256<<10 : 1<<20])
+		return os.WriteFile(path, data, 0o600)
+	})
 	f.restart(f.a)
-	f.eventually("the damage to be found", func() bool {
-		return strings.Contains(string(harness.Run(t, f.a, nil, "check", "--read-data").Stdout), second.ID)
+	f.eventually("the keeper to name the file", func() bool {
+		harness.Run(t, f.a, nil, "check", "--read-data")
+		return strings.Contains(string(harness.Run(t, f.a, nil, "status").Stdout), f.marker)
 	})
 	f.eventually("the report outside to show it", func() bool {
 		return strings.Contains(string(harness.Run(t, f.branch, nil, "report").Stdout), "more_files")
