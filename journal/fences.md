@@ -18,7 +18,7 @@ The memory search found one leak that the reading had missed. `snapshots --path`
 | Paths in records | They are abridged to `/`. |
 | Failures and runs' messages | Host and site each replace the message. |
 | The audit log | It has no path of a fenced host's download, and no search terms once any fence exists. |
-| Damage in `report` | The site that is asked takes out the names. |
+| Damage in `report` | Nothing was needed: a status names files only to an operator, never to another site. A filter was written first, and deleted when removing it failed no test. |
 | A restore's reads, which name a file | The client leaves out sites outside the fence. |
 | Seeds | An export has only what its site keeps, and a site outside a fence takes no other's disks. |
 
@@ -46,6 +46,8 @@ The cost is that `snapshots` shows `/`. An agent's job also can't tell that a vi
 The answer to `Begin` has the fence and the positions of the rules, so a backup takes no further round trip. A failure can come before any `Begin`. Its report already pinged a node, so the ping says whether the mesh has any fence, and only then does the host ask. A site of the last release would take the unknown call for a node that is starting.
 
 A refusal uses the code for a retired site, on which hosts of the last release go on to the next. They send their paths to a site inside, which abridges them.
+
+A model that wrote none of the code then found no content outside, but one more name: a host's own `find` sent its terms to the first site, for the audit log. A machine that remembers the fence now sends none.
 
 ## Left as limits
 

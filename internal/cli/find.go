@@ -24,6 +24,7 @@ import (
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/host/choose"
+	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -95,7 +96,7 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	if err != nil {
 		return err
 	}
-	hits, unsearched := 0, []string{}
+	hits, unsearched, away := 0, []string{}, map[*client.Site]error{}
 	for step, err := range r.steps(ctx, snapshots, patterns) {
 		if err != nil {
 			return err
@@ -104,13 +105,21 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 		search := step.replay
 		if step.Searched == nil {
 			search = func(visit func(browse.Match) error) error {
+				if !slices.ContainsFunc(s.Sites, func(site *client.Site) bool { return away[site] == nil }) {
+					return away[s.Site] // Each snapshot would wait for them again.
+				}
 				return finder.Search(ctx, sourceFor(ctx, snapshots, step.index, anywhere), s.Snapshot.Root, visit)
 			}
 		} else if step.Problem != "" {
 			unsearched = append(unsearched, s.ID.Short()+": "+step.Problem)
 		}
 		matches, err := r.printMatches(s, hits == 0, outside, search)
-		if hits += min(matches, 1); err != nil {
+		if hits += min(matches, 1); keepersAway(s, err) {
+			unsearched = append(unsearched, s.ID.Short()+": "+err.Error())
+			for _, site := range s.Sites {
+				away[site] = err
+			}
+		} else if err != nil {
 			return fmt.Errorf("snapshot %s: %w", s.ID.Short(), err)
 		}
 	}
@@ -141,8 +150,9 @@ func (r *findRun) printMatches(s *choose.Chosen, first bool, outside func(browse
 		matches++
 		return r.print(s, m, first, matches == 1)
 	})
-	if matches > 0 && r.json && err == nil {
-		_, err = fmt.Fprintf(r.stdout, "],\"hits\":%d}\n", matches)
+	if matches > 0 && r.json && (err == nil || keepersAway(s, err)) {
+		_, unwritten := fmt.Fprintf(r.stdout, "],\"hits\":%d}\n", matches)
+		err = cmp.Or(unwritten, err)
 	}
 	return matches, err
 }
@@ -241,6 +251,9 @@ func (r *findRun) appendMeant(ctx context.Context, list []*choose.Chosen, arg st
 // candidates returns the snapshots to search, each dataset's together and oldest first.
 func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*choose.Chosen, err error) {
 	terms := r.terms(patterns)
+	if host, _ := r.host(r.hostName); r.offline == nil && r.loaded != nil && host != "" && failover.RecallFence(r.loaded, host).Known().Fenced {
+		terms.Search = "" // The site may be outside the fence, and no site would log them.
+	}
 	if len(r.snapshots) > 0 {
 		if r.last > 0 || r.trash {
 			return nil, errors.New("--latest and --trash go with no --snapshot")

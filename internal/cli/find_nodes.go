@@ -96,7 +96,7 @@ func (r *findRun) spread(ctx context.Context, snapshots []*choose.Chosen, patter
 		defer close(batches)
 		for n, from := 0, 0; from < len(snapshots); n++ {
 			to := from + 1
-			for to < min(len(snapshots), from+api.MaxSearched) && snapshots[to].Site == snapshots[from].Site &&
+			for to < min(len(snapshots), from+api.MaxSearched) && slices.Equal(snapshots[to].Sites, snapshots[from].Sites) &&
 				(to-from < searchBatch || snapshots[to].History() == snapshots[to-1].History()) {
 				to++
 			}
@@ -125,11 +125,23 @@ func (r *findRun) searchAtNode(ctx context.Context, batch *batchOfSearch, snapsh
 	batch.done = make(chan struct{})
 	go func() {
 		defer close(batch.done)
-		resp, err := client.Call(ctx, snapshots[batch.from].Site, api.Search, req)
-		if batch.err = err; err == nil {
-			batch.results = resp.Results
+		first := snapshots[batch.from]
+		for _, site := range first.Sites {
+			resp, err := client.Call(ctx, site, api.Search, req)
+			if batch.err = err; err == nil {
+				batch.results = resp.Results
+			}
+			if !keepersAway(first, err) {
+				return
+			}
 		}
+		batch.results, batch.err = slices.Repeat([]api.Searched{{Problem: batch.err.Error()}}, len(req.Snapshots)), nil
 	}()
+}
+
+// keepersAway reports whether a search has failed only because a snapshot is at other sites, which do not answer. The rest can be searched.
+func keepersAway(s *choose.Chosen, err error) bool {
+	return s.Elsewhere && errors.Is(err, client.ErrUnreachable)
 }
 
 // withTrash adds to a selection the snapshots in the site's trash that match req.

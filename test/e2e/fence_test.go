@@ -116,6 +116,7 @@ func TestNoContentOrNameCrossesAFence(t *testing.T) {
 	f.contains(f.roams(0, "ls", "latest", "--host", "web", "--path", f.source, "--recursive"), file)
 	f.contains(f.roams(0, "find", "--host", "web", "*"), file)
 	f.run(f.a, "find", f.marker+"*")
+	f.contains(f.roams(0, "find", "--host", "web", f.marker+"*"), file)
 	f.roams(0, "test-restore", "--host", "web")
 	link := harness.Exits(t, 0, f.a, nil, "console").LastLine()
 	var links api.ConsoleLinks

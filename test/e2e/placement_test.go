@@ -299,7 +299,13 @@ func TestNoCommandPassesOffABranchsShareAsTheWhole(t *testing.T) {
 
 	kill(p.b.Nodes...)
 	p.contains(p.roams(0, "snapshots", "--everywhere"), "warning: the answer may be incomplete", p.b.Name, ids[0][:8])
+	p.contains(p.roams(0, "find", "needle"), newest[:8])
+	p.roams(0, "host", "add", "web", "--out", filepath.Join(p.source, "..", "web.profile"))
+	own := p.backup(p.branch)
 	kill(p.a.Nodes...)
+	for _, profile := range []string{p.Profile, filepath.Join(p.source, "..", "web.profile")} { // A host reads the manifests itself.
+		p.contains(p.roams(1, "find", "needle", "--profile", profile), "in "+own[:8], "could not be searched")
+	}
 	p.contains(p.roams(10, "test-restore", "--host", "web"), "does not keep")
 }
 

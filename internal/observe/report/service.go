@@ -91,7 +91,7 @@ func New(config Config) *Service {
 	failures.Book{Catalog: s.Catalog}.Serve(s.Group, s.Mux, func(r kv.Reader, host, dataset string) time.Duration {
 		return lateAfter(loadExpectations(r).of(host, dataset))
 	}, s.Failed)
-	askStatus.Handle(s.Mux, s.statusForSite)
+	askStatus.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (*api.SiteStatus, error) { return s.Status.Report(ctx), nil })
 	return s
 }
 

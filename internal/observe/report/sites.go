@@ -27,19 +27,6 @@ const (
 
 var askStatus = rpc.Method[rpc.Empty, api.SiteStatus]{Path: "/report/1/status", Allow: rpc.MeshNodes, MaxBytes: 64}
 
-// statusForSite names no file of a host whose fence leaves the caller out.
-func (s *Service) statusForSite(ctx context.Context, _ *rpc.Empty) (*api.SiteStatus, error) {
-	status := s.Status.Report(ctx)
-	for i := range status.Damaged {
-		s.Group.Look(func(r kv.Reader) {
-			if d := &status.Damaged[i]; !s.Catalog.Mesh.Placement(r).Of(d.Host).Allows(rpc.Caller(ctx).Site) {
-				d.Files, d.MoreFiles = []string{}, true
-			}
-		})
-	}
-	return status, nil
-}
-
 // askSites returns every member's own status, by name. It doesn't wait for a site
 // that is known to be out of contact.
 func (s *Service) askSites(ctx context.Context, patience time.Duration) []api.SiteReport {
