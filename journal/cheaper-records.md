@@ -23,6 +23,19 @@ go test ./internal/mesh/gossip -run - -bench MassExpiry -benchtime 1x -hosts 400
 
 Both have four sites of one node, with real Raft, Pebble, gossip and signatures, and no chunks. The far site is 250 ms away. All four share the six cores, so the others' reading of the far site's nights slows it. `-far-nights 0` leaves those out.
 
+| | Before | After |
+|---|---|---|
+| 36,000 missed snapshots, s | 18.3 | 11.1, before the last changes |
+| 108,000, s | | 35.1 and 37.8, with 4.5 cores busy |
+| 108,000 with `-far-nights 0`, s | | **27.3** |
+| Meanwhile: a commit's p99 there; a record's between two other sites, ms | | 11; 27. With the far site's nights 19 to 23; 60 to 330 |
+| Freed a second, of 28,800; of 48,000 | Not done in a minute, with its setup | 1,645; 1,458, with four nodes on nearly five cores |
+| The longest commit meanwhile, ms | | 26; 47 |
+
+So freeing misses its target here. No single entry was timed, but a commit waits for the one ahead of it.
+
+**On 48 machines the return was far slower than this.** With twelve nodes a site and a night of chunks beside it, the far site knew 45,000 of 108,000 snapshots after 125 s, against 30,000 after 150 s before.
+Its applier was 22% busy, and its machines 60 to 90%. One of twelve nodes was nearly always behind, and each part of 8 ms then rests for 100. Neither benchmark has a second node, so neither could show that.
 
 ## What was built
 
@@ -91,6 +104,7 @@ A profile of the aged mesh showed no function that goes through the logs. So I d
 
 ## What is left
 
+- **The rest for a node that is behind decides a large site's return.** It should follow what bulk work costs that node, and not be 100 ms for any part. I learnt of it too late to build and check that.
 - Signatures are now the largest cost of a return, and Pebble's compactions cost nearly as much as the applier. Larger memtables should halve those, for 32 MB.
 - The first two seconds run at a third of the pace, while three senders compete.
 - At ten times the hosts a return takes five minutes. Only an exception to the causal order would change that.
