@@ -337,6 +337,23 @@ func (sn *Snapshots) Dataset(r kv.Reader, host, dataset string) iter.Seq[Entry] 
 	return sn.entries(r, s.backwards(r, table.DatasetIndex), s.pick)
 }
 
+// Outlines is Dataset for all datasets, but reads only each snapshot's own row. So an entry has only its ID, its Snapshot
+// and its State, which is StateAbsent also for trash that the site fetches.
+func (sn *Snapshots) Outlines(r kv.Reader) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for id := range sn.DatasetIDs(r, "", "") {
+			s := load(r, id)
+			e := Entry{ID: id, Snapshot: s.snapshot, State: StateOf(s.Listed, s.expired() || s.skipped())}
+			if s.elsewhere() {
+				e.State = stateElsewhere(e.Expired())
+			}
+			if !yield(e) {
+				return
+			}
+		}
+	}
+}
+
 // DatasetIDs yields the IDs of Dataset, and reads no snapshot.
 func (sn *Snapshots) DatasetIDs(r kv.Reader, host, dataset string) iter.Seq[record.ID] {
 	s := selection{host, dataset}

@@ -364,3 +364,18 @@ func TestASnapshotThatIsRevivedAndForgottenOnItsWayHasNotBeenLost(t *testing.T) 
 		t.Errorf("site b never had the snapshot, and gives it state %v", e.State)
 	}
 }
+
+func TestOutlinesAgreeWithEntries(t *testing.T) {
+	s := newStory(0, manualHost)
+	s.forget(s.a, s.backUp(s.a, manualHost))
+	s.backUp(s.a, manualHost)
+	s.talk(s.sites...)
+	for _, at := range s.sites {
+		outlines, entries := slices.Collect(at.Snapshots.Outlines(at.disk)), slices.Collect(at.Snapshots.Dataset(at.disk, "", ""))
+		if len(outlines) < 2 || !slices.EqualFunc(outlines, entries, func(o, e catalog.Entry) bool {
+			return o.ID == e.ID && o.State == e.State && o.Snapshot.Root == e.Snapshot.Root
+		}) {
+			t.Errorf("got %+v, want %+v", outlines, entries)
+		}
+	}
+}

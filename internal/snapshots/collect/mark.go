@@ -147,7 +147,7 @@ func (m *marker) cohorts(r kv.Reader) []*cohort {
 		waiting[t.ID] = bySites[key]
 	}
 	var newer []treewalk.Root // than any root of their dataset that is marked, listed and unexpired
-	for e, root := range treewalk.RootsOf(m.Catalog.Snapshots.Dataset(r, "", "")) {
+	for e, root := range treewalk.RootsOf(m.Catalog.Snapshots.Outlines(r)) {
 		if e.Elsewhere() { // To mark it, the site would fetch its manifest.
 			continue
 		}
