@@ -23,3 +23,7 @@ Refusals were kept out of the log since anyone can cause them. They now have a t
 ## A hold on a host
 
 Holding each new snapshot as it arrives would reuse the held life. But removing the host's hold could then not tell its holds from those that operators set one by one. So it is a setting that the planner and `forget` read. Whatever expires without knowing of it is caught at the last step: the site that has the hold undeletes where it would release, and nothing is freed without that site.
+
+## Figures
+
+`BenchmarkFleet -nights 55` has 660,000 snapshots. On a badly overloaded machine, `report --all` took 0.21 s, `usage` 0.04 s, and `report --since 30d` 25 s, as the mean of two runs. The last loads the 360,000 snapshots of the period, so the bit at each commit, which was rejected above, would be far faster to read. That is the next step if anyone waits for this report.

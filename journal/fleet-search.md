@@ -20,3 +20,14 @@ The command makes the list, so selection, scopes and placement need nothing new,
 A node does not read each distinct manifest node exactly once. It reads a changed one again as the old side of the next comparison, from its cache, and one that two batches share in each.
 
 While the site has any pin, a search rests for three times as long as it has worked. A node runs two at a time, so the night loses at most half a core there.
+
+## Figures
+
+Three nodes on loopback had 1,620 tiny snapshots of 60 hosts, on a busy machine. The old and the new command took turns, and printed the same number of lines.
+
+| | Three runs |
+|---|---|
+| Before | 21.3, 19.7 and 20.8 s |
+| At the nodes | 0.39, 0.19 and 0.44 s |
+
+The nodes' caches were warm, and real trees are far larger. No search of 660,000 snapshots has been run. The command also holds the whole list of snapshots before it begins.
