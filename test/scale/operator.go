@@ -105,6 +105,9 @@ func (o *operator) spendDay(ctx context.Context) error {
 	if err == nil && o.collected != nil {
 		err = <-o.collected
 	}
+	if err == nil && o.check && night == o.until {
+		err = o.timed("check", func() error { return o.run(ctx, 0, "check") })
+	}
 	if err != nil {
 		return err
 	}
