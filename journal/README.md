@@ -84,7 +84,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [small-calls](small-calls.md) | Small calls cost more than their work |
 | [raft-messages](raft-messages.md) | Raft's messages were half of all calls |
 | [log-truncation](log-truncation.md) | Why a leader keeps its log for a follower that is catching up |
-| [node-memory](node-memory.md) | Making a node's budgets add up |
+| [node-memory](node-memory.md) | One budget for a node's memory |
+| [restart-time](restart-time.md) | From a power cut to the first commit |
 | [small-packs](small-packs.md) | Merging packs after the night, which is no longer needed, and a table of 12 million |
 | [inherited-writes](inherited-writes.md) | Syncing what a killed process has left |
 | [confirm-what-is-recorded](confirm-what-is-recorded.md) | `disk add` waits for its move, and deletes have a reserve |
@@ -138,6 +139,11 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [aged-catalog](aged-catalog.md) | Thousands of elections, a mass expiry's pace, and the report during a return |
 | [bases-by-content](bases-by-content.md) | Samples of chunks, and old versions of renamed compressed files |
 | [catching-up](catching-up.md) | What limits a returning site's reading of missed records |
+| [first-slow-night](first-slow-night.md) | The blind first second on links that have slowed, and whole fleets of compressed data |
+| [cheaper-records](cheaper-records.md) | Hand-written codecs, reading ahead, and the night of a return |
+| [placement](placement.md) | Which site fetches, keeps and drops what, and the race behind each rule |
+| [fences](fences.md) | Each way that a name or content could leave a fence |
+| [placement-dry-run](placement-dry-run.md) | The catalog alone against a sample of manifests |
 | **Operating** | |
 | [credentials](credentials.md) | Credentials that work at a site that is cut off |
 | [morning-check](morning-check.md) | One survey of all hosts, and a sign-in with no passwords |
@@ -149,6 +155,10 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [archives](archives.md) | Archives, and reading a site's disks with no node |
 | [one-release-back](one-release-back.md) | A release runs beside the one before it |
 | [central-jobs](central-jobs.md) | Polls without heartbeats, revisions against sites that are behind, and where runs are kept |
+| [age-limits](age-limits.md) | Age limits and retired hosts, as an expiry with no successor |
+| [scopes](scopes.md) | A scope in the certificate, and the token for revoked hosts |
+| [fleet-search](fleet-search.md) | The same finder, run at the nodes |
+| [evidence](evidence.md) | Nights that were met, logs of refusals and expiries, and holds on hosts |
 | **Buckets** | |
 | [s3-protocol](s3-protocol.md) | The S3 protocol layer, and what real clients made of it |
 | [s3-door](s3-door.md) | How S3 shares the port, and its certificates, keys and quotas |
@@ -164,6 +174,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [bucket-speed](bucket-speed.md) | Logs during a full night, and large objects beside MinIO |
 | [clash-winners](clash-winners.md) | A clash keeps what the winning index names |
 | [turns-of-one-key](turns-of-one-key.md) | The writers of one key take turns |
+| [moving-buckets](moving-buckets.md) | How a bucket changes keepers |
 | **Measuring and checking** | |
 | [where-the-time-goes](where-the-time-goes.md) | Where the time of the real night goes, and what stands in the way |
 | [real-night](real-night.md) | A benchmark of the real night |
@@ -176,6 +187,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [night-costs](night-costs.md) | What the copies of the state, the detector and the usage book cost a night |
 | [last-snapshot](last-snapshot.md) | What a night's last snapshot waits for |
 | [earlier-figures](earlier-figures.md) | The figures of earlier builds |
+| [figures-of-0.4](figures-of-0.4.md) | The figures of release 0.4 |
 | [fixed-costs](fixed-costs.md) | What a small snapshot costs |
 | [scale](scale.md) | Halvard's counts of hosts, chunks and snapshots |
 | [earlier-scale](earlier-scale.md) | The earlier runs at scale |
