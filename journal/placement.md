@@ -96,7 +96,7 @@ A run with 660,000 had not filled its catalog after 19 minutes, and was ended. A
 
 ## The checks
 
-Each rule above has a test that was seen to fail without it, except these: the settling before an answer, the excuse of a full keeper, a branch's last copy, the rescue after a checkpoint, and the doubts after a change of rule.
+Each rule above has a test that was seen to fail without it, except these: the settling before an answer, a branch's last copy, and the rescue after a checkpoint.
 `TestEveryPlacementRuleIsNeeded` walks into eleven of the races, and `TestSimulationWithPlacementRules` changes rules at random amid rollbacks, retirements and joins.
 
 The whole simulation has the worlds `placement` and `handovers`, and judges each drop as it is applied. It finds few of the mutations quickly, since most need two changes of a rule and a delay in one order, and the catalog's own check of the listings covers the simple cases:

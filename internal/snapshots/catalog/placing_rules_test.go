@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // keepAt has a site set the default rule, with a copy at each of some sites.
@@ -298,5 +299,30 @@ func TestTheKeepersOfTwoRulesDoNotTakeOneMarkInTurn(t *testing.T) {
 			}
 			s.talk(s.sites...)
 		}
+	}
+}
+
+func TestAnExpiryThatMissedAChangeOfRuleIsInDoubt(t *testing.T) {
+	s := newStory(0, policyHost)
+	next := s.backUp(s.a, policyHost)
+	s.move(s.sites...)
+	s.keepAt(s.b, "bc")
+	expireFor(s.a, s.id, next)
+	s.talk(s.sites...)
+	if !s.b.Retrials.InDoubt(s.b.disk, s.id) {
+		t.Error("the new first keeper does not judge it again")
+	}
+}
+
+func TestASiteThatIsNoKeeperDoesNotWaitForAFullOne(t *testing.T) {
+	s := newStory(0, policyHost)
+	s.keepAt(s.a, "ab")
+	s.move(s.sites...)
+	s.apply(s.b, func(tx kv.Tx) { _ = settings.Set(s.b.Log, tx, catalog.FullTopic, s.b.Site, []byte{1}) }) // The release shows whether it worked.
+	s.displace(s.a, s.id, s.backUp(s.a, policyHost))
+	s.talk(s.sites...)
+	s.c.Trash.Tick(s.c.disk, time.Hour)
+	if len(s.c.Trash.Due(s.c.disk, 0)) != 1 {
+		t.Error("site c waits for a keeper that waits for room")
 	}
 }
