@@ -207,7 +207,7 @@ func TestPlacementBesideOtherFeatures(t *testing.T) {
 			p.run(p.branch, "quota", "set", "small", "--host", "web", "--nightly", "3500KiB")
 			p.nights(2)
 			p.backup(p.a, "--wait-for", "all")
-			p.eventually("the branch to hear of the third", func() bool { return strings.Contains(p.roams(0, "status", "--json"), `"elsewhere":2`) })
+			p.eventually("the branch to hear of the third, and drop its own", func() bool { return strings.Contains(p.roams(0, "status", "--json"), `"elsewhere":3`) })
 			p.change(1 << 20)
 			p.refused(p.branch, "quota", "backup", p.source, "--host", "web")
 		}},
