@@ -195,6 +195,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [full-counts](full-counts.md) | Two runs at Halvard's counts, and what broke |
 | [falling-behind](falling-behind.md) | Four faults that only 50 million names on four cores showed |
 | [separate-machines](separate-machines.md) | Halvard's nights, and growth, on separate machines |
+| [four-sites-apart](four-sites-apart.md) | Four writing sites through a cut, on 48 machines |
+| [aged-store](aged-store.md) | A store of 2.7 billion chunks that is written offline, and its collections |
 | [simulation](simulation.md) | A simulation that runs the real program |
 | [checker](checker.md) | Judging a history without a model of the system |
 | [excuses](excuses.md) | What the checkers still excuse, and why |
