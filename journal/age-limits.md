@@ -24,7 +24,7 @@ The first idea was to end the snapshot anyway, and let the trash keep what the f
 
 Instead, a limit without the kit only takes away the `--keep` rules' reasons. The snapshot must still find a successor, and the floor then runs as ever. So a profile alone can write no record that it could not write before. The price is that a stopped job keeps its floor for ever (7 of 100 nights in the test), since the floor's clock stops with the job. The dry run says so for each snapshot.
 
-One hole showed while writing the rule that the longer limit counts. With a limit of 30 days from the kit on all hosts, and one of seven years on some, a stolen profile could remove the longer one, and the kit's would do the rest. So a change that uncovers a dataset for a shorter limit of the kit takes the kit too. Patterns can't be compared (`hr-*` and `db-*` "may overlap"), so that goes by the datasets that exist. That check at first compared only policies with policies. A model that wrote none of the code then emptied a host by removing the policy that held back the kit's retirement, so it now covers a policy over a retirement, and the reverse.
+One hole showed while writing the rule that the longer limit counts. With a limit of 30 days from the kit on all hosts, and one of seven years on some, a stolen profile could remove the longer one, and the kit's would do the rest. So a change that uncovers a dataset for a shorter limit of the kit takes the kit too. Patterns can't be compared (`hr-*` and `db-*` "may overlap"), so that goes by the datasets that exist. That check at first compared only policies with policies. A model that wrote none of the code then emptied a host by removing the policy that held back the kit's retirement, so it now covers a policy over a retirement, and the reverse. The same finder then removed the policy at a cut-off site, which had not heard of the retirement. No check at the time of the command can see that, so whatever the kit has set now takes the kit to change. A longer limit that was set without the kit can still be lifted that way, and then uncovers only what the kit chose to end.
 
 ## Time
 

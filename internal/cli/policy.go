@@ -201,7 +201,7 @@ whatever only this policy kept will expire: --dry-run shows it.`,
 		},
 	}
 	cmd.Flags().BoolVarP(&dryRun, "dry-run", "n", false, "remove nothing, and show what the other policies would keep and why")
-	cmd.Flags().StringVar(&kitDir, "kit", "", "the recovery kit's `folder`, if the policy holds back a shorter age limit that the kit has set")
+	cmd.Flags().StringVar(&kitDir, "kit", "", "the recovery kit's `folder`, if the kit has set the policy's age limit, or one that it holds back")
 	return cmd
 }
 

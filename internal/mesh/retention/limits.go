@@ -144,6 +144,9 @@ func (t *Retention) checkUncovering(r kv.Reader, name string, next *api.Policy) 
 		if old.Name != name || old.DeleteAfterSeconds == 0 {
 			continue
 		}
+		if old.WithKit { // It may hold back a limit that this site has yet to hear of.
+			return errSetByKit("policy " + name)
+		}
 		for d := range t.config.Catalog.Snapshots.Datasets(r, catalog.DatasetName{}) {
 			if !old.Covers(d.Host, d.Dataset) || next != nil && next.DeleteAfterSeconds >= old.DeleteAfterSeconds && next.Covers(d.Host, d.Dataset) {
 				continue
@@ -160,6 +163,9 @@ func (t *Retention) checkUncovering(r kv.Reader, name string, next *api.Policy) 
 
 // checkShortening is checkUncovering for a retirement that replaces those of its host.
 func (t *Retention) checkShortening(r kv.Reader, host string, next *retirement) error {
+	if slices.ContainsFunc(storedRetirements(r, host), func(old retirement) bool { return old.WithKit }) {
+		return errSetByKit("the retirement of host " + host)
+	}
 	if !slices.ContainsFunc(storedRetirements(r, host), func(old retirement) bool { return old.Keep > next.Keep }) {
 		return nil
 	}
@@ -176,6 +182,10 @@ func (t *Retention) checkShortening(r kv.Reader, host string, next *retirement) 
 		}
 	}
 	return nil
+}
+
+func errSetByKit(what string) error {
+	return rpc.Errorf(rpc.Denied, "the recovery kit has set %s, so changing that takes the kit too: add --kit KIT, or put the hosts on hold meanwhile", what)
 }
 
 func errUncovers(what string, d catalog.DatasetName) error {

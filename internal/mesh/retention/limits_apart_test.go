@@ -117,7 +117,6 @@ func TestAProfileAloneGetsNothingBelowTheFloor(t *testing.T) {
 			t.Errorf("%s: %v", name, c.err)
 		}
 	}
-	call(m, m.a, api.SetPolicy, limitOf("legal", "web", 8*year, false))
 	withKit(m, m.a, api.RemovePolicy, &api.PolicyName{Name: "legal"})
 	m.awaitEnd()
 }
@@ -136,5 +135,24 @@ func TestAProfileAloneLiftsNoLimitBetweenAPolicyAndARetirement(t *testing.T) {
 	if _, err := api.RetireHosts.Call(ctx, admin, addr, retirementOf(year, false)); err == nil || rpc.CodeOf(err) != rpc.Denied {
 		t.Errorf("shortening the retirement that holds back the kit's policy: %v", err)
 	}
-	call(m, m.a, api.RetireHosts, retirementOf(11*year, false))
+}
+
+// A cut-off site can't know which shorter limits the kit has set elsewhere. Nor may a profile first make the kit's limit its own.
+func TestWhatTheKitHasSetOnlyTheKitChanges(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	m := startLimited(t)
+	ctx, admin, addr := t.Context(), m.Client(m.Admin(), rpc.Options{}), m.b.Leader().Addr
+	withKit(m, m.b, api.SetPolicy, limitOf("legal", "web", uint32(7*year/time.Second), true))
+	withKit(m, m.b, api.RetireHosts, retirementOf(7*year, true))
+	withKit(m, m.b, api.SetPolicy, limitOf("other", "db", uint32(7*year/time.Second), true))
+	errOf := func(_ *rpc.Empty, err error) error { return err }
+	for name, err := range map[string]error{
+		"removing a policy":      errOf(api.RemovePolicy.Call(ctx, admin, addr, &api.PolicyName{Name: "other"})),
+		"lengthening a policy":   errOf(api.SetPolicy.Call(ctx, admin, addr, limitOf("legal", "web", uint32(8*year/time.Second), false))),
+		"replacing a retirement": errOf(api.RetireHosts.Call(ctx, admin, addr, retirementOf(8*year, false))),
+	} {
+		if err == nil || rpc.CodeOf(err) != rpc.Denied {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }
