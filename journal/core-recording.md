@@ -230,8 +230,8 @@ The third series' first two pairs waited longer for their cores. No single fix w
 
 ## With profiles of every node
 
-These had the settings of seed 430852 above, and their folders in memory. **Each had eight cores, which it kept 86 to 94% busy, of a machine that was not quiet.** Builds and tests shared those cores at times.
-Every node was profiled throughout, and each site was asked for its status every 7 s or so. **No run passed.** No violation is lost data, wrong bytes or a wrong listing.
+These had the settings of seed 430852 above, and their folders in memory. **Each had eight cores, which the longer ones kept 86 to 94% busy, of a machine that was not quiet.** Builds and tests shared those cores at times.
+Every node was profiled throughout, and in all but the last each site was asked for its status every 7 s or so. **Neither long seed passed.** No violation is lost data, wrong bytes or a wrong listing.
 
 | Seed | Program | Load, minutes | Machine's load | Backups | Restores | Faults | Violations | Its end |
 |---|---|---|---|---|---|---|---|---|
@@ -240,9 +240,10 @@ Every node was profiled throughout, and each site was asked for its status every
 | 430852 | A draft | Under 1 | About 100 | | | | Not judged | I stopped it, since it lacked most of the fixes |
 | 430852, **only 12 minutes** | Fixes 1 to 4 | 12 | 116 to 241 | 5,487 | 1,609 | 106 | 1 late rebuild, 1 slow `gc` | All last checks passed. Space returned in 10 s |
 | 430854 | df9b4c14, with 1 to 6 | 30 | 86 to 236 | 12,983 | 2,745 | 176 | 4 late rebuilds, 6 slow `gc`, 3 slow `check`, 1 refused S3 read | A rebuild had not ended after 507 s, so **there were no last checks** |
+| 9102, **only 150 s** | 809c14b9, with all | 2.5 | 60 to 83 | 2,059 | 1,067 | 29 | None | All last checks passed |
 
 The refused read is [a stated limit](../docs/promises.md): a site that was rolled back during a cut called itself healthy, and learnt better 1.7 s later. The checker has no excuse for that, and I added none.
-The last run's first two minutes shared its cores with the end of the one before. Builds with fixes also had that day's quicker decoding of the catalog, so no gain below is measured by itself on real nodes.
+Seed 430854's first two minutes shared its cores with the end of the one before. Builds with fixes also had that day's quicker decoding of the catalog, so no gain below is measured by itself on real nodes.
 
 | Fix | Before | After |
 |---|---|---|
@@ -252,17 +253,17 @@ The last run's first two minutes shared its cores with the end of the one before
 | 4. A status reads each clash once, and not four times | 7% of the nodes' time | 3 to 4% |
 | 5. A mark follows eight differences at a time at another site. With room, it reads only damaged snapshots there | A mark of 20 s at a full site | 64 deep differences take under 10 s at 100 ms |
 | 6. A site that has lost its history takes each batch of records in one entry | 129 entries for 5,000 records. On real nodes, 200 to 700 records a second | At most 33. About 1,100 a second, but 300 in the last rebuild |
-| 7. [An operator's wait needs no clocks, and a new leader keeps the marks](bugs/gc-compares-two-clocks.md) | 26 s again at a third leader | In no drill |
-| 8. Fix 6 lasts until the rebuild ends | A rebuild took 70 s more with nothing left to fetch | In no drill |
-| 9. A mark does not walk again what has yet to come | 37 s for 9,827 snapshots | In no drill |
-| 10. A mark's roots take one row each, and not three | A quarter of the samples of a slow collection | In no drill |
+| 7. [An operator's wait needs no clocks, and a new leader keeps the marks](bugs/gc-compares-two-clocks.md) | 26 s again at a third leader | Only in the short drill |
+| 8. Fix 6 lasts until the rebuild ends | A rebuild took 70 s more with nothing left to fetch | Only in the short drill |
+| 9. A mark does not walk again what has yet to come | 37 s for 9,827 snapshots | Only in the short drill |
+| 10. A mark's roots take one row each, and not three | A quarter of the samples of a slow collection | Only in the short drill |
 
 ### What is left
 
 The drill's load is a closed loop, so it takes all the cores that it is given. The same collection that takes 1 to 4 s at rest, with a mark of 0.5 s for 3,300 snapshots, takes 25 to 35 s beside it.
 Each step is a chain of calls or entries, and each link waits for a core. Bulk work suffers most: it is sized by the applier's time on the clock, and pauses 100 ms whenever any applier is behind. So it ran at its least size, and used a tenth of the applier.
 
-| Snapshots to fetch, in the last run | 3,100 | 4,400 | 5,800 | 8,400 | 9,400 | 12,400 |
+| Snapshots to fetch, with seed 430854 | 3,100 | 4,400 | 5,800 | 8,400 | 9,400 | 12,400 |
 |---|---|---|---|---|---|---|
 | The rebuild, s | 88 | 87 | 244 | 198 | 254 | Over 507 |
 
@@ -270,6 +271,6 @@ Each step is a chain of calls or entries, and each link waits for a core. Bulk w
   A late rebuild gets no more time while it has trash to fetch, and it nearly always has. Fetching the trash first would pass that rule, but would put forgotten snapshots ahead of kept ones, so I did not.
 - **`gc` and `check` first passed their minute after 19 minutes,** at over 10,000 snapshots, if the site was not being rebuilt. No step of `gc` was stuck. `check` was not traced.
 - **`seals.Bucket.Saved` took 13% of two sites' processor time, all on their leaders,** while the third was rebuilt. It reads every restore point of a bucket at each change until it finds one that all members list. That is not fixed, and is the next thing to try.
-- Drains and new nodes were not late in these runs. Seed 9102 was not run. Fix 3 could explain its two violations of `heals`, but that is a guess.
+- No drain or new node was late in these runs.
 
 My first guess was that marking is slow for its reads of manifests. In the profiles it was waiting, and a walk's own work was under 3%.
