@@ -181,9 +181,12 @@ func (t *timeline) waits(site int, from, to float64) string {
 		return "no samples"
 	}
 	var bytes, full, records, copies, hosts float64
+	before := samples[0].Site.Fetched
 	for i := 1; i < len(samples); i++ {
-		s, seconds := samples[i].Site, samples[i].At-samples[i-1].At
-		came := float64(max(s.Fetched-samples[i-1].Site.Fetched, 0))
+		s, seconds, came := samples[i].Site, samples[i].At-samples[i-1].At, 0.0
+		if s.Fetched > 0 { // A status lacks it if the leader was slow to answer.
+			came, before = float64(max(s.Fetched-cmp.Or(before, s.Fetched), 0)), s.Fetched
+		}
 		switch bytes += came; {
 		case came >= 0.8*rate*seconds:
 			full += seconds
