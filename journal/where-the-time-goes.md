@@ -60,5 +60,48 @@ Computing is not in the way at this size. The nodes used 416 to 487 s for the wh
 
 ## Since then
 
-The table has not been made again. The first obstacle is gone: [tonight's data gets its share](tonights-share.md), and one virtual night beside other traffic took 1.01 times its limit.
+That table has not been made again. The first obstacle is gone: [tonight's data gets its share](tonights-share.md), and one virtual night beside other traffic took 1.01 times its limit.
 [Opening](opening.md) and [bases by content](bases-by-content.md) cut the bytes of single kinds, but no whole fleet has been run with them. The spindles are the next limit, since [first edits still cost 4.5 hours](seeks-or-bytes.md).
+
+## Four sites on 49 machines
+
+This is [the run with tiny chunks](four-sites-apart.md): four sites of twelve machines with 8 cores, 12,000 hosts, and up to 684,000 snapshots. **It is not the full size.** The cores that it could have allowed nights of 11.4 million chunks, on 166 million.
+Each column is one run. The first has two restarts of all nodes, and the last was stopped unfinished.
+
+| | First backups, and a night of 50 million | An ordinary night | Twelve nights of the cut | The return, at df0303b8 |
+|---|---|---|---|---|
+| **It took** | **778 s** | **90 s** | **661 s** | **Over 626 s,** for about half of the data |
+| The links need | 61 s | 7 s | 30 s | 65 s |
+| The applier needs | About 100 s | 13 s | 110 s | 105 s |
+| The cores need, for this code's work | 387 s | 27 s | 300 s | 380 s for that half |
+| The hosts begin over | | 60 s | | 60 s |
+| **Over the largest of those** | **2.0** | **1.5** | **2.2** | **1.6** |
+| Over the links | 13 | 13 | 22 | About 20 |
+| Half, 90% and all of the hosts had committed, s | 47, 81, 102 in the first night | 31, 58, 74 | 13, 35, 49 in the last night | 39, 84, 156 |
+| Half, 90% and all of the nodes had every copy, s | 775, 778, 778 | 73, 90, 90 | 659, 661, 661 | None had |
+| A commit's p50 and p99, s | 1.1, 5.0 in the first night | 0.21, 3.8 | 0.48, 3.0 in the last night | 0.98, 9.4 |
+| From commit to a healthy site, p50 and p99 | | 0.41, 3.4 | | 3.0, 27 |
+| *Up to the 90%, the processors were* | *all sites* | *three; Singapore* | *three; Singapore* | *three; Singapore* |
+| computing | 48–51% | 23–26%; 28% | 35–46%; 14% | 33–41%; 61% |
+| sending, in the kernel and the tunnels | 7–9% | 5%; 4% | 6%; 3% | 5–6%; 9% |
+| waiting for a disk | 1% | 1%; 2% | 1%; 0 | 0 |
+| taken by other tenants | 7–14% | 8–11%; 19% | 9–12%; 7% | 8–11%; 7% |
+| idle | 28–35% | 58–62%; 47% | 36–49%; 75% | 45–52%; 23% |
+| *Meanwhile a site* | | | | |
+| had full links | 0 | 0 | 0 | 0 |
+| lacked over 1,000 records | 0–4% | 0; 46% | 0, but 87% at Hamburg; 0 | 13%; 80% |
+| lacked only copies | 96–100% | 71–75%; 46% | 82–89%, but 11% at Hamburg; 0 | 87%; 20% |
+| waited for hosts | 0 | 25–29%; 8% | 2–18%; 100% | 0 |
+
+**How the limits were counted.** The links' is the bytes that a site fetched over its links' rate, at the worst site. For the return it is 113 million chunks at the 57 bytes that each took in the other phases.
+The applier's is one thread's, at 0.9 ms a snapshot, as profiled before records became cheaper, and the 0.18 ms a pack of [an earlier run](full-counts.md). The cores' is the CPU time of the busiest site's nodes over its 96 cores, so it is a limit for this code and not for the hardware.
+The shares come from each machine's counters every 2 s, and each site's status every 4 s. A site's nodes count as having a copy when the site lists it. "Sending" is all CPU time outside the node's process.
+
+**Why the last were last.**
+
+- In the ordinary night it was all of Singapore, 13 to 20 s after the others. Other tenants took a fifth of its processors, and one of its nodes fell behind the log. That tail is a slower machine.
+- In the cut it was Hamburg's hosts and records. Its leader's machine was the busiest at 84%, and its collection ran until the end.
+- In the return it was Singapore, which had the most work. The others were half idle, and waited for it to serve its backlog.
+
+**What stands in the way** is computing, and waiting for the slowest of twelve. The links were never full. A chunk costs 200 to 280 µs, of which a backlog spends a third to over half in the index's lookups.
+Real chunks are a thousand times as large on the wire, so there the links come first again, except in a return's first hours. [The walls](four-sites-apart.md#the-walls-worst-first) has those.
