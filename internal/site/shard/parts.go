@@ -95,8 +95,9 @@ func (rd *reader) readPiece(ctx context.Context, h header, piece piece, p priori
 		return err
 	}
 	if p.exact && d.flash && len(x.bad) == 0 && rd.flash.fades(piece.volume) {
-		part := pack.Range{Offset: piece.ranges[0].Offset, Length: uint32(need.size())}
-		rd.flash.cache(&record{header: header{name: h.name}, part: &part}, small, x.cut(need.from, need.size()))
+		for _, part := range piece.ranges { // What lies between them on flash may be another shard's.
+			rd.flash.cache(&record{header: header{name: h.name}, part: &part}, small, x.cut(piece.start+int64(part.Offset), int64(part.Length)))
+		}
 	}
 	into.take(x, piece)
 	return nil
