@@ -64,7 +64,7 @@ Not at this size. It and the catalog take 3.3 GB on each node, and a night's 240
 
 **At 2.7 billion chunks, 12 million packs and 660,000 snapshots, do nights of 50 million chunks with nightly expiry and collection keep up?** The first run's only sweep did not end. The store takes 1.3 TB, and forty machines are the fewest that hold it.
 
-**It did not answer that.** [Scale](../docs/scale.md#halvards-counts) has what it showed. I planned 45 minutes of filling and three collections of 15. The filling took 65, and one collection took the rest.
+**It did not answer that.** At 2.58 billion chunks, a start took 141 s, a collection took 37 minutes up to its sweep, and ten minutes of sweep freed 87 million chunks. [A third run](aged-store.md) saw a collection end. I planned 45 minutes of filling and three collections of 15. The filling took 65, and one collection took the rest.
 
 ### An old store in a hurry
 

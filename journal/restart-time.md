@@ -21,9 +21,9 @@ The bytes of rows, of the map and of the copy are as before. The hand-written de
 
 Before the change, at 12 million packs, opening the state took 24 s on one thread, and decoding the table for the inventory 82 s of processor time. A prototype of the decoder took 0.6 µs a row, against 5.1.
 
-**The changes themselves are unmeasured, and so is the aim.** `BenchmarkLargeTable` in `internal/site/keeper` times the three steps. Its runs were stopped, since the machine was overloaded. Its node holds a shard of one pack in twenty, so it understates the pass over the map.
+**With these changes and a few more, [four starts at 12 million packs](aged-store.md#restarts) took 50 to 81 s, so the aim is missed.** No change was measured alone. `BenchmarkLargeTable` in `internal/site/keeper` times the three steps. Its node holds a shard of one pack in twenty, so it understates the pass over the map.
 
-By calculation, on four cores the digest takes about 6 s and the table's rows 2 s. The copy is then likely the longest step, since one thread still reads all rows for it.
+By calculation, on four cores the digest takes about 6 s and the table's rows 2 s. The copy did turn out the longest step, even with its parts read at the same time.
 
 ## Not built
 

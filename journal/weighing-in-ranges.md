@@ -38,4 +38,4 @@ A candidate takes 24 bytes, where I had aimed at 16. The sweep reads its queue 2
 `BenchmarkWeighing` has 900,000 entries in 4,000 packs, on six nodes in one process. In one run on a loaded machine, ranges took 339 ns an entry and the old way 256.
 So a store that needed only one pass weighs about a third slower. The gain is in memory, and from the second pass on.
 
-No run has had millions of packs. The leader still reads every pack's key once, to cut the ranges, and each node decodes its own rows three times.
+[At 12 million packs](aged-store.md#where-the-time-went) it took one pass and 137 s, against 701 s on other machines before. The leader still reads every pack's key once to cut the ranges, which took 28 s of that, and each node decodes its own rows three times.
