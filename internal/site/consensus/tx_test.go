@@ -43,8 +43,9 @@ func TestATxReadsItsOwnWritesAndKeepsTheDigest(t *testing.T) {
 		for range []int{3, 30, 1000}[at%3] {
 			k, v, lo, hi := key(), key(), bound(), bound()
 			if random.IntN(2) == 0 {
+				wanted := slices.Clone(k) // k may grow below.
 				kv.Ahead(tx, func(rows kv.Scout) {
-					rows.Get(k)
+					rows.Get(wanted)
 					rows.Probe(lo, hi)
 				})
 				if random.IntN(2) == 0 {

@@ -171,17 +171,27 @@ func Commands() []consensus.AnyCommand {
 func Expire(ctx context.Context, group *consensus.Group) {
 	group.WhileLeader(ctx, func(ctx context.Context) {
 		var watched watch
+		var clock wakingClock
 		for group.Rest(ctx, Lease/15) {
 			var pins []Pin
 			group.Look(func(r kv.Reader) { pins = All(r) })
-			if stale := watched.stale(time.Now(), pins); len(stale) > 0 {
+			if stale := watched.stale(clock.read(time.Now()), pins); len(stale) > 0 {
 				_, _ = End.Propose(ctx, group, &stale) // the next turn tries again
 			}
 		}
 	})
 }
 
-// watch times pins by the leader's own monotonic clock, from when it first saw them.
+// wakingClock leaves out a leader's pauses. If the site has no other majority, the leader still leads when it wakes,
+// and no holder could renew a pin meanwhile.
+type wakingClock struct{ last, shown time.Time }
+
+func (c *wakingClock) read(now time.Time) time.Time {
+	c.last, c.shown = now, c.shown.Add(min(now.Sub(c.last), Lease/6))
+	return c.shown
+}
+
+// watch times pins by the leader's own clock, from when it first saw them.
 type watch map[record.Key]sighting
 
 type sighting struct {

@@ -44,6 +44,20 @@ func TestOnlyAbandonedOrAncientPinsGoStale(t *testing.T) {
 	}
 }
 
+func TestALeadersPauseEndsNoLease(t *testing.T) {
+	var w watch
+	var clock wakingClock
+	pins, woke := []Pin{{Key: record.Key{1}, Since: 1, Renewed: 1}}, time.Unix(0, 0).Add(time.Hour)
+	w.stale(clock.read(time.Unix(0, 0)), pins)
+	now := woke
+	for len(w.stale(clock.read(now), pins)) == 0 && now.Sub(woke) <= Lease {
+		now = now.Add(Lease / 15)
+	}
+	if left := now.Sub(woke); left < Lease*2/3 || left > Lease {
+		t.Errorf("the pin went stale %v after the pause", left)
+	}
+}
+
 func TestAHolderMovesItsStartOnlyForwardAndNotPastTheLog(t *testing.T) {
 	state, key := kv.NewMemory(), record.Key{1}
 	Set(state, 10, key, record.ID{})
