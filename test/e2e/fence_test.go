@@ -190,6 +190,9 @@ func TestAHostRefusesASiteThatHasLostTheFence(t *testing.T) {
 	w := startWith(t, mesh.Config{Sites: 3, Trash: "0s", Env: []string{"GOGC=off"}})
 	f := fenced{placed{w, w.Sites[0], w.Sites[1], w.Sites[2]}, rand.Text()}
 	older := w.backup(f.branch, "--wait-for", "all")
+	for _, site := range w.Sites { // The format can't come on once a site is down.
+		w.awaitStatus(site, "format 6", func(s *api.SiteStatus) bool { return s.Formats.BetweenSites >= 6 })
+	}
 	rollBack := w.copyDisks(f.branch.Nodes...)
 	w.heal(f.branch)
 

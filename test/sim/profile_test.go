@@ -10,7 +10,7 @@ import (
 
 // A plan drops what its world can't have, so a misspelt name would go unnoticed.
 func TestProfilesNameOnlyWhatExistsAndLeaveNothingOut(t *testing.T) {
-	known := slices.Concat(Faults(), drill.Operations(), drill.OptInOperations(), []string{drill.Agents, drill.Archives, drill.Failures, drill.Images, drill.Locks})
+	known := slices.Concat(Faults(), drill.Operations(), drill.OptInOperations(), []string{drill.Agents, drill.Archives, drill.Failures, drill.Images, drill.Locks, drill.Placement})
 	used := map[string]bool{}
 	for seed := range uint64(200) {
 		for _, profile := range profiles() {
@@ -23,7 +23,7 @@ func TestProfilesNameOnlyWhatExistsAndLeaveNothingOut(t *testing.T) {
 				used[name] = true
 			}
 			for _, name := range p.Focus {
-				if name != housekeeping && !slices.Contains(slices.Concat(activities, bucketActivities), name) {
+				if name != housekeeping && !slices.Contains(slices.Concat(activities, bucketActivities, []string{handingOver}), name) {
 					t.Fatalf("%s focuses on %q", profile.name, name)
 				}
 			}

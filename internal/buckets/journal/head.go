@@ -36,7 +36,8 @@ type Head struct {
 	// UploadRows counts the uploads that are under way, and their parts.
 	UploadRows int64
 	// Left is the last write that the site had made in its log of the time, when it last left the bucket.
-	Left record.Dot `cbor:",omitzero" format:"6"`
+	// It is a pointer because omitzero never leaves out an array.
+	Left *record.Dot `cbor:",omitzero" format:"6"`
 }
 
 // Setup is what clients see of a bucket itself.

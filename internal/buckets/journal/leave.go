@@ -35,7 +35,7 @@ func (u rules) leave() consensus.Command[leaving, rpc.Empty] {
 		}
 		h, log := was, ledger.Now(tx).Log
 		if last := h.State.Writes.Vector()[log]; last > 0 {
-			h.Left = record.Dot{Log: log, Seq: last}
+			h.Left = &record.Dot{Log: log, Seq: last}
 		}
 		h.Seal, h.State = record.ID{}, tree.State{}
 		h.Revision++
@@ -50,5 +50,5 @@ func (u rules) leave() consensus.Command[leaving, rpc.Empty] {
 // AwaitsOwnWrites reports whether the site has left the bucket, and has yet to get back what it wrote before in its present log.
 // A write made now would have a later number in that log, and so make every site take the earlier ones for removed.
 func (h *Head) AwaitsOwnWrites(r kv.Reader) bool {
-	return h.Left.Seq > 0 && h.Left.Log == ledger.Now(r).Log && !h.State.Writes.MayOmit() && !h.State.Writes.Vector().Has(h.Left)
+	return h.Left != nil && h.Left.Seq > 0 && h.Left.Log == ledger.Now(r).Log && !h.State.Writes.MayOmit() && !h.State.Writes.Vector().Has(*h.Left)
 }

@@ -52,7 +52,7 @@ func Serve(config Config) {
 
 	scrapes := make(chan struct{}, maxScrapes)
 	config.Mux.HandlePage("GET /metrics", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		const refusal = "metrics need the certificate of an operator without a scope; see `meshvault credential export --help`"
+		const refusal = "metrics need an operator's certificate, with no scope; see `meshvault credential export --help`"
 		if caller := rpc.Caller(r.Context()); !caller.MayReadFiles() && caller.Role != trust.Viewer || caller.Scoped() {
 			http.Error(w, refusal, http.StatusForbidden)
 			return

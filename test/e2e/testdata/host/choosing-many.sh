@@ -24,7 +24,7 @@ restore latest --path "$here/home" --target out
 restore latest --dataset system --target out
 
 exits 0 "" meshvault find -s latest --host "$HOST*" 'in-*' --json
-same "$(grep -oE '"host":"[^"]*","dataset":"[a-z]*"' .out | cut -d'"' -f4,8 | tr '"' / | xargs)" "$HOST/system $HOST/users $HOST/users $HOST-b/system"
+same "$(jq -r '.[] | . as $s | .matches[] | select(.host == $s.host and .dataset == $s.dataset) | "\(.host)/\(.dataset)"' .out | xargs)" "$HOST/system $HOST/users $HOST/users $HOST-b/system"
 exits 0 "" meshvault find -s latest --host "$HOST*" "$here/etc/in-etc"
 same "$(grep -c /in-etc .out)" 2
 meshvault export latest --host "$HOST*" --to archive --json >exported
