@@ -114,7 +114,7 @@ Five minutes after the loss, `status` went from no packs with one spare to 356,0
 Near the end, small backups took 8 to 25 s for 100 s. Up to seven nodes were catching up, and memory peaked at 2.3 GB besides the cache. A night, a mark, `check`, a repair and the lost disk's inventory were all running.
 The disks' writing had nearly tripled on average. The one node that I profiled used five cores: a third of that to write a new copy of the state, and nearly half in Go's collector.
 
-A copy is renewed when its changes outweigh half of its base. All nodes have the same changes, so they probably all renewed at once. **I had just made that worse:** for the sake of restarts, a base is read on up to six threads, and in this run a renewal took them too.
+A copy is renewed when its changes outweigh half of its base. All nodes have the same changes, so they probably all renewed at once. **I had just made that worse:** for the sake of restarts, a base is read on up to six threads, and in this run a renewal took them too. A renewal now reads on one thread, which has not been run at this size.
 
 ## Wrong guesses
 

@@ -2,6 +2,7 @@ package statecopy
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -251,7 +252,7 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 				o.releaseReserves(tried)
 			}
 		})
-		if last = o.begin(tried); last != nil {
+		if last = o.begin(tried, needed); last != nil {
 			o.reserve(last, freed-last.Written()) // Whatever has filled the disk would take that space too.
 		}
 		retry = time.Now().Add(max(retryAfter, wait.Times(10, began, time.Hour)))
@@ -265,8 +266,9 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 	}
 }
 
-// begin writes a base. It returns nil if it can't.
-func (o *ownCopy) begin(dir string) *file {
+// begin writes a base. It returns nil if it can't. Unless commits may be waiting for it, one thread reads the rows:
+// all nodes renew their files at about the same time, and would otherwise starve their appliers.
+func (o *ownCopy) begin(dir string, urgent bool) *file {
 	o.changes.hold()
 	f := &file{dir: dir, begun: time.Now(), after: o.lastOfEarlierLineages()}
 	var err error
@@ -279,12 +281,29 @@ func (o *ownCopy) begin(dir string) *file {
 		if kv.Format(r) >= 5 {
 			at = new(f.at.Position())
 		}
-		f.Writer, err = statefile.Create(o.FS, dir, o.Secret, turn, at, o.Group.Parts(r)...)
+		parts := o.Group.Parts(r)
+		if !urgent {
+			parts = []iter.Seq2[[]byte, []byte]{joined(parts)}
+		}
+		f.Writer, err = statefile.Create(o.FS, dir, o.Secret, turn, at, parts...)
 	})
 	if o.complain("can't copy the site's state to a disk", err); err != nil {
 		return nil
 	}
 	return f
+}
+
+// joined yields the rows of one part after another.
+func joined(parts []iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for _, part := range parts {
+			for key, value := range part {
+				if !yield(key, value) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (o *ownCopy) lastOfEarlierLineages() (written int64) {
