@@ -431,12 +431,12 @@
 
 ## internal/mesh/expiry
 
-- [`gc` waited for the upkeep of the catalog's logs](gc-waits-for-the-upkeep-of-logs.md)
 - [While one link is down, `site retire --force` retires the running site with the longest trash period, and its trash is lost](broken-link-ends-the-long-trash.md)
 - [A snapshot that `hold` undeleted got no seven days, if a node crashed during the command](crash-in-hold-loses-the-reprieve.md)
 - [A `forget` that moved to another site between its two calls could exit 0 and forget nothing](forget-exits-0-at-a-site-that-lacks-it.md)
 - [A stolen administrator's profile could forget the floor's snapshots](forget-overrides-the-floor.md)
 - [Expiry that never paused kept `gc` in its step `release`](gc-never-leaves-release.md)
+- [`gc` waited for the upkeep of the catalog's logs](gc-waits-for-the-upkeep-of-logs.md)
 - [`hold` exits 0 for a snapshot that the site knows to be lost at every site.](hold-confirms-lost-snapshot.md)
 - [A snapshot that `hold` undeleted got no seven days](hold-gives-no-reprieve.md)
 - [A confirmed hold vanished when its site was rolled back](hold-lost-on-rollback.md)
@@ -469,8 +469,8 @@
 
 ## internal/mesh/replicate
 
-- [A backlog on one link delayed the copies on all others](backlog-delays-copies-on-other-links.md)
 - [`TestANodeIsRevokedByItsKeyAtASiteThatIsCutOffFromIt` failed by chance](added-node-is-used-before-it-runs.md)
+- [A backlog on one link delayed the copies on all others](backlog-delays-copies-on-other-links.md)
 - [A file list that many hosts share crossed the link once for each of them](equal-manifests-cross-for-each-host.md)
 - [At a full site, collection fills the last room and the reserve with other sites' file lists, and then frees nothing whatever is forgotten.](file-lists-wedge-a-full-site.md)
 - [A transfer that began between two ticks opened no compressed files](first-fetch-after-a-pause-opens-nothing.md)
@@ -638,7 +638,6 @@
 - [An interrupted backup became `latest` when a paused node woke](interrupted-backup-becomes-latest.md)
 - [An interrupted `credential revoke`, `node drain` or `disk remove` undid a later command](interrupted-command-undoes-a-later-one.md)
 - [After a failover from a stalled site, the first try was committed late and became `latest`](late-first-try-beats-the-failover.md)
-- [An S3 download was reset if its client paused for over 30 s](paused-download-is-reset.md)
 - [A server's port could still be taken when `Serve` had returned](port-still-taken-after-serve.md)
 - [Over 150 kbit/s a catch-up lost contact through its own traffic, and sent its data several times](slow-catch-up-sends-thrice.md)
 
@@ -707,6 +706,7 @@
 
 - [A brief backup that was interrupted went unrecorded](interrupted-backup-goes-unrecorded.md)
 - [A renewal that crossed its backup's commit stopped all collection for half a minute](late-renewal-stops-collection.md)
+- [A leader that woke from a pause revoked pins that nobody could have renewed](paused-leader-ends-every-lease.md)
 
 ## internal/site/repair
 
@@ -811,7 +811,6 @@
 
 ## internal/snapshots/catalog
 
-- [A site was unhealthy for a snapshot in the trash that it had never had](held-on-its-way-counts-as-lost.md)
 - [A retired site gives up snapshots that its new policy keeps, if a link came back for a moment before it returned](brief-contact-hides-expiry-from-changed-policy.md)
 - [After all sites were rolled back, a checkpoint freed a dataset's last whole snapshot](checkpoint-frees-last-snapshot.md)
 - [A retired site frees the last copies of snapshots that its own policy keeps, if the others have freed a thousand snapshots before it returns](checkpoint-hides-expiry-from-changed-policy.md)
@@ -830,6 +829,7 @@
 - [A full site gave up its newest copies of a job, and kept only the first](full-site-keeps-only-the-first-backup.md)
 - [A site that was filled by what a policy kept stayed full, and no site expired anything again](full-site-stops-expiry.md)
 - [Two healthy sites listed different snapshots for ever](half-read-catalog-hides-snapshots-for-ever.md)
+- [A site was unhealthy for a snapshot in the trash that it had never had](held-on-its-way-counts-as-lost.md)
 - [A site that had restarted refused every hold and undelete while another site was away](hold-refused-at-restarted-site.md)
 - [Removing a large locking policy left a cut-off site's backups unlocked](large-removed-policy-locks-no-late-backup.md)
 - [A lock that was taken off again after a rollback locked older backups](lock-taken-off-twice-locks-after-a-rollback.md)
@@ -882,8 +882,6 @@
 
 ## internal/snapshots/collect
 
-- [Thousands of lost snapshots made each `gc` take a minute, and held up commits](lost-snapshots-slow-each-collection.md)
-- [An operator's wait was counted by two nodes' clocks](gc-compares-two-clocks.md)
 - [Two followers that could not reach each other stopped all collection](broken-link-stops-gc.md)
 - [A bucket that was in use kept the remains of lost packs, so a drain never ended](busy-bucket-keeps-remains-and-stops-drain.md)
 - [A collection could copy one chunk twice](collection-copied-a-chunk-twice.md)
@@ -893,6 +891,7 @@
 - [A rollback loses older backups if the first nodes are short of room and the added ones start late](full-node-drops-shards-after-a-rollback.md)
 - [A site that took no copies and was 1,000 snapshots behind could not be collected](full-site-never-frees.md)
 - [`gc` advised retiring a site that was in contact](gc-advises-retiring-a-site-in-contact.md)
+- [An operator's wait was counted by two nodes' clocks](gc-compares-two-clocks.md)
 - [An operator's `gc` crawled beside any backup or restore](gc-crawls-beside-one-restore.md)
 - [With no fault at all, a database dump can fail with "nothing was saved", because a collection has deleted what it had just stored.](gc-drops-patches-of-running-dump.md)
 - [Beside first disks that were too small, collection failed or kept garbage silently](gc-fails-beside-small-first-disks.md)
@@ -909,6 +908,7 @@
 - [One snapshot whose file list was lost stopped all freeing of space](lost-manifest-stops-collection.md)
 - [While one snapshot's file list is lost at every site, a site frees none of the packs whose users it can't tell.](lost-manifest-stops-upgraded-site.md)
 - [A lost part of an unfinished upload made `gc` fail](lost-part-refuses-gc.md)
+- [Thousands of lost snapshots made each `gc` take a minute, and held up commits](lost-snapshots-slow-each-collection.md)
 - [After a site is retired with a thousand snapshots that only it had, the other sites never collect by themselves](lost-snapshots-stop-collection.md)
 - [A new leader's sweep made an operator's `gc` wait](new-leaders-sweep-delays-gc.md)
 - [One node's small disk kept the garbage on all nodes](one-small-disk-stops-the-sites-collection.md)
@@ -1008,6 +1008,7 @@
 
 ## test/compat
 
+- [During a rolling upgrade, old and new nodes stored different bytes for a bucket](empty-field-splits-old-and-new-nodes.md)
 - [When the leader stopped, S3 writes that were made got 503, and a conditional one then got 412 from itself](stopping-leader-fails-writes-that-were-made.md)
 
 ## test/disks
@@ -1630,6 +1631,7 @@
 - [If a folder of slowly encrypted photos was missing for one backup, a policy expired the last snapshot from before the attack](one-night-away-ends-the-guard.md)
 - [A node whose first disk is too small counts as one of the two that may be lost](one-small-disk-counts-as-a-third-loss.md)
 - [A node did not say that its neighbours ran another version](other-version-goes-unreported.md)
+- [An S3 download was reset if its client paused for over 30 s](paused-download-is-reset.md)
 - [Ransomware that pauses for one backup is never flagged, and a policy expires every good snapshot.](paused-ransomware-unflagged.md)
 - [A policy expires every good snapshot if photos are slowly overwritten with text or zeros](photos-overwritten-with-filler.md)
 - [After many subvolumes, a saved file in a plain btrfs folder gave way](plain-btrfs-unheard-after-many-subvolumes.md)

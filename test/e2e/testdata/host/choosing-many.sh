@@ -1,3 +1,4 @@
+# Needs: jq
 # Where "latest" could mean several hosts or datasets, export and find take them all. Other commands refuse, unless a path decides.
 mkdir etc home db
 for name in etc home db; do echo "$name" >"$name/in-$name"; done
