@@ -24,8 +24,6 @@ const (
 	partCost     = 8 * time.Millisecond
 	mostPartCost = 100 * time.Millisecond
 	longestRest  = 100 * time.Millisecond
-	// An applier is behind from when a committed entry has waited behindAfter for it, until none has waited over a tick.
-	behindAfter = 100 * time.Millisecond
 )
 
 // Bulk is one kind of work that comes in bursts, and whose entries can be made smaller. Each kind is a package's variable.
@@ -100,6 +98,7 @@ type bulkLane struct {
 	busy atomic.Int64
 	// restEnds, unless nil, is when the applier has had its rest.
 	restEnds atomic.Pointer[time.Time]
+	costs    entryCosts
 
 	mu     sync.Mutex
 	recent map[*Bulk]recentParts
@@ -146,26 +145,4 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	spent.cost.Add(int64(o.took))
 	spent.allowed.Add(int64(idle + others/4))
 	return o, err
-}
-
-// anyBehind reports whether the applier of a current node is behind. One that lags is given no work, so nobody waits for it.
-func (g *Group) anyBehind() bool {
-	if r := g.replica(); r != nil && r.behind.Load() {
-		return true
-	}
-	return slices.ContainsFunc(g.membership().Members, func(m Member) bool {
-		h, answers := g.peers.at(m.Addr)
-		return answers && h.Stage.Behind && g.IsCurrent(m)
-	})
-}
-
-// noteBacklog works out whether this node's applier is behind, and has the other nodes told if that has changed.
-func (r *replica) noteBacklog() {
-	limit := behindAfter
-	if r.behind.Load() {
-		limit = tick
-	}
-	if behind := r.applies.waited() > limit; r.behind.Swap(behind) != behind {
-		r.g.role.fire()
-	}
 }
