@@ -9,15 +9,15 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// An applier is behind from when its committed entries will take it longer than a limit, until they will take half as long.
+// An applier is behind from when the costly entries that wait for it will take longer than a limit, until they will take half as long.
 // That goes by work and not by age: some node of a large site has always just stood still, and soon makes up for it.
 // See journal/bulk-work.md.
 const (
 	followerBacklog = 200 * time.Millisecond
 	// leaderBacklog is less, since every upload and commit of the site waits for the leader's applier.
 	leaderBacklog = 50 * time.Millisecond
-	// However cheap the entries seem, they count for the age of the oldest divided by ageFactor.
-	ageFactor = 4
+	// An applier for which any entry has waited longestWait is behind too, so that bulk work does not make its node lag.
+	longestWait = maxLag / 4
 )
 
 // entryClass is a kind of command, and the bits in the length of its entry.
@@ -52,18 +52,21 @@ func (c *entryCosts) note(entry *pb.Entry, took time.Duration) {
 	c.mean[class] = mean + (min(took, 4*mean)-mean)/4
 }
 
-// exceed reports whether the entries after a position will take longer than limit.
-func (c *entryCosts) exceed(limit time.Duration, requests []*pb.Message, applied Position) bool {
+// exceed reports whether the costly entries after a position will take longer than limit.
+func (c *entryCosts) exceed(limit time.Duration, requests []*pb.Message, after Position) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range requests {
 		for _, entry := range m.GetEntries() {
-			if entry.GetIndex() <= applied {
+			if entry.GetIndex() <= after {
 				continue
 			}
 			cost, known := c.mean[classOf(entry)]
 			if !known {
 				cost = partCost
+			}
+			if cost < costly {
+				continue
 			}
 			if limit -= cost; limit < 0 {
 				return true
@@ -82,7 +85,8 @@ func (r *replica) noteBacklog() {
 	if r.behind.Load() {
 		limit /= 2
 	}
-	behind := r.applies.waited()/ageFactor > limit || r.g.bulk.costs.exceed(limit, slices.Concat(r.applies.taken, r.applies.waiting), r.g.Applied())
+	underWay := r.g.Applied() + 1
+	behind := r.applies.waited() > longestWait || r.g.bulk.costs.exceed(limit, slices.Concat(r.applies.taken, r.applies.waiting), underWay)
 	if r.behind.Swap(behind) != behind {
 		r.g.role.fire()
 	}

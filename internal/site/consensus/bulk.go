@@ -21,7 +21,9 @@ import (
 //   - It also waits while the applier of any current node is behind, so the slowest node sets the pace.
 //   - It never waits over longestRest for those two, so a busy site slows it but can't stop it.
 const (
-	partCost     = 8 * time.Millisecond
+	partCost = 8 * time.Millisecond
+	// An entry is costly from that time on.
+	costly       = partCost / 4
 	mostPartCost = 100 * time.Millisecond
 	longestRest  = 100 * time.Millisecond
 )
@@ -106,7 +108,7 @@ type bulkLane struct {
 
 // note takes the time that an entry has just taken to apply. Only the applier calls it.
 func (l *bulkLane) note(took time.Duration) {
-	if l.busy.Add(int64(took)); took >= partCost/4 {
+	if l.busy.Add(int64(took)); took >= costly {
 		l.restEnds.Store(new(time.Now().Add(min(l.rest()+took/2, longestRest))))
 	}
 }
@@ -130,11 +132,7 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	case <-ctx.Done():
 		return outcome{}, gaveUp(ctx.Err())
 	}
-	pause := g.bulk.rest() - g.bulk.way
-	if g.anyBehind() {
-		pause = longestRest
-	}
-	if pause > 0 && !wait.Sleep(ctx, pause) {
+	if !g.restBulk(ctx) {
 		return outcome{}, gaveUp(ctx.Err())
 	}
 	began, before := time.Now(), g.bulk.busy.Load()
@@ -145,4 +143,18 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	spent.cost.Add(int64(o.took))
 	spent.allowed.Add(int64(idle + others/4))
 	return o, err
+}
+
+// restBulk waits until the applier has had its rest and no node is behind, or for longestRest. It returns false if ctx ends first.
+func (g *Group) restBulk(ctx context.Context) bool {
+	ends := time.Now().Add(longestRest)
+	if pause := g.bulk.rest() - g.bulk.way; pause > 0 && !wait.Sleep(ctx, pause) {
+		return false
+	}
+	for time.Now().Before(ends) && g.anyBehind() {
+		if !wait.Sleep(ctx, min(partCost, time.Until(ends))) {
+			return false
+		}
+	}
+	return true
 }

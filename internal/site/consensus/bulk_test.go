@@ -263,3 +263,43 @@ func TestTwelveNodesPaceBulkWorkByTheWorkThatWaits(t *testing.T) {
 		})
 	}
 }
+
+// Resting would not shorten those queues.
+func TestBulkWorkDoesNotRestForSmallEntriesOrForOneLargeOne(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name       string
+		writers    int
+		kind       *consensus.Bulk
+		leastShare float64
+	}{
+		{"60 ms of small entries", 40, chores, 0.14},
+		{"150 ms of small entries", 100, chores, 0.14},
+		{"parts of 75 ms", 0, &consensus.Bulk{Least: 250, Most: 250}, 0.6},
+	} {
+		virtual.Run(t, c.name, func(t *testing.T) {
+			s, _ := startWithChores(t)
+			const items = 5000
+			n := s.Leader()
+			ctx, done := context.WithCancel(t.Context())
+			defer done()
+			for range c.writers {
+				n.Go(func(context.Context) {
+					for ctx.Err() == nil {
+						_, _ = chore(nil).Propose(ctx, n.Group, new(make([]int, 5)))
+					}
+				})
+			}
+			began := time.Now()
+			check(t, consensus.InParts(ctx, n.Group, c.kind, make([]int, items), func(ctx context.Context, part []int) error {
+				_, err := chore(nil).Propose(ctx, n.Group, &part)
+				return err
+			}))
+			share := float64(items*choreCost) / float64(time.Since(began))
+			t.Logf("share %.2f", share)
+			if share < c.leastShare {
+				t.Errorf("bulk work got under %.2f of the applier's time", c.leastShare)
+			}
+		})
+	}
+}
