@@ -88,3 +88,8 @@ Each run has only a few dozen backups. The paced side also has the other changes
 - Some steps take 1,000 items whoever proposes them: starting trash periods, freeing, and trimming. One record of release 0.5 may also name 1,000 snapshots.
 - A collection took up to three times as long, so its drops are more often overtaken by a new pending snapshot. The parts that were dropped stay dropped.
 - The first entry of a leader's first expiry counts as a change of the policies, so the other parts of that page are judged again before their release.
+
+## Twelve nodes
+
+On [49 machines](four-sites-apart.md#the-walls-worst-first), a returning site's bulk work rested whenever any node was behind. The commits 6d0ba187 to d3e1edb4 pace it by the work that waits at a node, and serve a listed snapshot's plan without waiting for the applier. The last has their measurements.
+On virtual time, bulk work's share rose from 0.3 to 0.55. They were taken back in bca683bc, because only a part of the tests had run on them, and no real mesh.

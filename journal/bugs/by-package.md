@@ -1619,6 +1619,7 @@
 - [`--map-path` gave a parent the mode and owner of an unrelated folder](map-path-lends-parent-mode.md)
 - [`--map-path` refused a path with `=`](map-path-refuses-equals-sign.md)
 - [A backup misses an edit that is made through a lasting mapping of a file on tmpfs, and exits 0.](mapped-edit-on-tmpfs-is-missed.md)
+- [With nodes of two releases, a merge brought deleted objects back under new version IDs](mixed-sites-bring-objects-back.md)
 - [A file that was open in a mount failed when its snapshot was freed](mount-loses-freed-snapshot.md)
 - [`mount --allow-other` shows a private folder that was stored as `/`](mount-opens-folder-mapped-to-root.md)
 - [`mount --allow-other` shows a private folder that an earlier release stored as `/`](mount-opens-root-of-older-snapshot.md)
