@@ -14,4 +14,5 @@ meshvault-lab drill --meshvault ./mixed --seed 911733 --duration 40s --sites 3 -
 **Showed as:** 60 violations of `bucket-prefix`, `bucket-same` and `bucket-saved`, in two runs of two. One run of each release alone had none. All are in six listings within the three seconds after a cut healed.
 Objects that one side had deleted were listed again, with the same ETags and dates and other version IDs.
 
-**Likely cause:** That is what [the rule for clashes](../clash-winners.md) does on purpose. Why the checker objects only with both releases is not known.
+**Likely cause, by reading:** One side had overwritten an index, and the other had only locked its old version. A lock gives a version a new life, so `beats` in `tree/merge.go` takes both sides to have written the key.
+[The rule for clashes](../clash-winners.md) then writes the winner's objects again. Nothing in that needs two releases, so they may only have changed the timing.
