@@ -209,6 +209,7 @@
 - [A folder that takes the name of one with an exclusion marker is missed](folder-moved-over-marked-one-is-missed.md)
 - [What was renamed during a backup was left out in silence](folder-renamed-during-backup.md)
 - [On FUSE, a file that replaced one of its size and time was missed](fuse-file-replaced-by-its-like-is-missed.md)
+- [A test on FUSE sometimes made two files that nothing tells apart](fuse-test-makes-twin-files.md)
 - [A file that was read during a slow `write` kept its old bytes in later snapshots](half-written-file-stays-cached.md)
 - [A half-written folder replaced one that was saved whole](half-written-folder-replaces-a-whole-one.md)
 - [A moved file was left out for a saved one that had another name](hard-link-makes-a-move-partial.md)

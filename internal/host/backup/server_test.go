@@ -136,6 +136,7 @@ func TestOnFUSEAFileThatReplacesOneOfItsSizeAndTimeIsSaved(t *testing.T) {
 			for path, text := range map[string]string{"a/d/f": "one", "m/trigger": "", "z/d/f": "two"} {
 				h.write(path, []byte(text))
 				h.must(os.Chtimes(h.path(path), time.Time{}, time.Unix(1e9, 0)))
+				time.Sleep(tick) // With equal change times too, nothing on FUSE tells two files apart.
 			}
 			root, err := fs.NewLoopbackRoot(h.dir)
 			h.must(err)
