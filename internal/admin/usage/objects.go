@@ -89,7 +89,7 @@ func (s *Service) ChargeObject(ctx context.Context, host, kind string, size int6
 }
 
 // chargeStored outlasts ctx, since hanging up must not save a client the charge.
-// A node without a leader goes on with it in the background, so that its client hears that it must go elsewhere.
+// A node that can't serve goes on with it in the background, so that its client hears that it must go elsewhere.
 func (s *Service) chargeStored(ctx context.Context, o *object) error {
 	charged := make(chan error, 1)
 	go func() {
@@ -103,10 +103,16 @@ func (s *Service) chargeStored(ctx context.Context, o *object) error {
 		return err
 	case <-ctx.Done():
 	}
-	if _, led := s.Group.Leader(); !led {
-		return rpc.Errorf(rpc.Unavailable, "the site has no leader: %w", ctx.Err())
+	for {
+		if _, led := s.Group.Leader(); !led || !s.Group.Inviting() {
+			return rpc.Errorf(rpc.Unavailable, "this node is out of touch with its site's leader: %w", ctx.Err())
+		}
+		select {
+		case err := <-charged:
+			return err
+		case <-time.After(time.Second / 10):
+		}
 	}
-	return <-charged
 }
 
 // ChargeRecords counts the bytes that some changes add to a bucket's own lists. If the optional

@@ -130,3 +130,25 @@ func TestASilentSiteHoldsUpNoWriteForLong(t *testing.T) {
 		}
 	})
 }
+
+// The write ends while its node still names a leader, as it does at one that is set aside for losing packets.
+func TestAWriteThatEndsAtACutOffNodeDoesNotWaitForItsCharge(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := underQuota(t, meshtest.Options{Sites: 1, Nodes: 3})
+		site, node := sites[0], sites[0].Follower()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var cut time.Time
+		err := node.Meter.ChargeObject(ctx, "h", "", mib, func(func(uint64) error) (uint64, error) {
+			site.Cut(node.Index)
+			cut = time.Now()
+			cancel()
+			return mib, nil
+		})
+		if took := time.Since(cut); rpc.CodeOf(err) != rpc.Unavailable || took > 3*time.Second {
+			t.Errorf("the write ended %v after the cut: %v", took, err)
+		}
+		site.Cut()
+		site.Eventually("the charge", func() bool { return usageAt(site).AddedBytes == mib })
+	})
+}
