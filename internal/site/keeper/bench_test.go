@@ -182,3 +182,25 @@ func BenchmarkDrop(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkLostDisk times the applier's work for a shard that is recorded as bad. One pack in ten has one, and an entry has 256.
+func BenchmarkLostDisk(b *testing.B) {
+	s := consensustest.Start(b, consensustest.Options{Nodes: 1, Dir: b.TempDir(), LogEntries: 100, Commands: append(packtable.Commands(), seed)})
+	g, ctx := s.Nodes[0].Group, b.Context()
+	check := func(_ any, err error) {
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	for first := uint64(0); first < 10*uint64(b.N); first += seedBatch {
+		check(seed.Propose(ctx, g, &seeding{first, g.Self().ID}))
+	}
+	var names []shard.Name
+	for _, n := range rand.Perm(b.N) {
+		names = append(names, madeUp(10*uint64(n)+2, g.Self().ID).Name(1))
+	}
+	b.ResetTimer()
+	for part := range slices.Chunk(names, 256) {
+		check(packtable.MarkBad.Propose(ctx, g, &part))
+	}
+}
