@@ -18,7 +18,7 @@ const tonightFor = 24 * time.Hour
 // once its memory for them is full, which happens within the first hour of a large night.
 func (s *Scheduler) wasMissed(now time.Time, t *Transfer) bool {
 	return t.Unbounded || t.baseless || !t.Offered() && now.Sub(t.Time) > tonightFor || slices.ContainsFunc(t.Parents, func(id record.ID) bool {
-		parent := s.byID[id]
+		parent := s.byID.get(id)
 		return parent != nil && (parent.missed || !parent.Offered())
 	})
 }

@@ -35,7 +35,7 @@ func (s *Scheduler) fit(b *budget, t *Transfer) {
 	for b.used > b.limit {
 		var last *Transfer
 		others := false
-		for other := range s.busy {
+		for other := range s.busy.keys() {
 			if other.budget == b && other.names > 0 && other.stage == active && !other.asleep {
 				others = last != nil
 				if last == nil || last.before(other) {

@@ -1,8 +1,6 @@
 package schedule
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -13,7 +11,7 @@ const (
 	PageNames = 1 << 17
 	// maxPasses bounds the checks in a row that start over and find chunks missing.
 	maxPasses = 5
-	// smallNeed is what is as soon fetched as given up for a newer snapshot.
+	// smallNeed is what is as soon fetched as given up for a newer snapshot, counting what the links owe already.
 	smallNeed = 1 << 20
 )
 
@@ -98,12 +96,12 @@ func (s *Scheduler) advance(t *Transfer) {
 }
 
 func (t *Transfer) due() bool {
-	return t.stage == active && !t.asleep && (len(t.segments) == 0 || t.recheck || t.Resume.Skip > 0 && t.names < PageNames || t.mayNeedNoPlan())
+	return t.stage == active && !t.asleep && (t.segments.len() == 0 || t.recheck || t.Resume.Skip > 0 && t.names < PageNames || t.mayNeedNoPlan())
 }
 
 // mayNeedNoPlan reports whether offers that the commit overtook have all arrived, while the plan is still on its way.
 func (t *Transfer) mayNeedNoPlan() bool {
-	return t.lateOffers && len(t.segments) == 1 && slices.Collect(maps.Keys(t.segments))[0].Plan != nil
+	return t.lateOffers && t.segments.len() == 1 && t.segments.first.key.Plan != nil
 }
 
 // Patient reports whether the transfer's checks should make way for those of others.
@@ -191,7 +189,8 @@ func (s *Scheduler) place(now time.Time, t *Transfer, need int64, more bool) boo
 		need = max(need, t.Bytes)
 	}
 	j := t.of
-	if t.class < running && t.class > urgent && j.newest != nil && j.newest != t && !j.switched && need > smallNeed && j.hardlyBegun(need) {
+	superseded := t.class < running && t.class > urgent && j.newest != nil && j.newest != t
+	if superseded && !j.switched && s.owed(thisRound)+need > smallNeed && j.hardlyBegun(need) {
 		j.switched = true
 		s.makeWay(t)
 		s.steer(now, j)

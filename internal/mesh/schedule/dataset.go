@@ -33,17 +33,18 @@ type dataset struct {
 	name Dataset
 	jobs map[record.Job]*job
 	// current are those with snapshots ahead, and leading those that have one under way or about to be.
-	current, leading set[*job]
+	current orderedSet[*job]
+	leading set[*job]
 	// older are the queued snapshots that are in no gap yet.
 	older []*Transfer
 }
 
 // join adds a transfer to its dataset.
 func (s *Scheduler) join(now time.Time, t *Transfer) {
-	d := s.datasets[t.Dataset]
+	d := s.datasets.get(t.Dataset)
 	if d == nil {
-		d = &dataset{name: t.Dataset, jobs: map[record.Job]*job{}, current: set[*job]{}, leading: set[*job]{}}
-		s.datasets[t.Dataset] = d
+		d = &dataset{name: t.Dataset, jobs: map[record.Job]*job{}, leading: set[*job]{}}
+		s.datasets.put(t.Dataset, d)
 	}
 	if d.jobs[t.Job] == nil {
 		d.jobs[t.Job] = &job{name: t.Job, in: d}
@@ -63,7 +64,7 @@ func (s *Scheduler) part(t *Transfer, listed bool) {
 		delete(d.jobs, j.name)
 	}
 	if len(d.jobs) == 0 {
-		delete(s.datasets, d.name)
+		s.datasets.delete(d.name)
 	}
 	if i := slices.Index(j.ahead, t); i >= 0 && listed {
 		for _, earlier := range j.ahead[:i] {
@@ -95,7 +96,7 @@ func (s *Scheduler) part(t *Transfer, listed bool) {
 // enqueue hands transfers to their datasets, which start them in due course.
 func (s *Scheduler) enqueue(now time.Time, transfers ...*Transfer) {
 	for _, t := range transfers {
-		delete(s.parked, t)
+		s.parked.delete(t)
 		if t.class == urgent {
 			s.activate(t)
 		} else {
@@ -142,10 +143,10 @@ func (s *Scheduler) openSides(t *Transfer) {
 
 // passStuck starts what waits for snapshots that get nowhere, although their links work. They go on beside it.
 func (s *Scheduler) passStuck(now time.Time) {
-	for _, t := range s.byID {
+	for _, t := range s.byID.all() {
 		wasStuck := t.stuck
 		served := slices.ContainsFunc(t.holders, func(site string) bool { return !s.Link(site).failing })
-		t.stuck = t.stage == active && (t.checking || len(t.segments) > 0 && (t.waiting == 0 || !served))
+		t.stuck = t.stage == active && (t.checking || t.segments.len() > 0 && (t.waiting == 0 || !served))
 		if wasStuck && t.stuck && !t.asleep {
 			s.leave(t)
 			s.steer(now, t.of)
@@ -176,7 +177,8 @@ func (s *Scheduler) fillGaps() {
 	for len(s.gaps) > 0 && s.filling < maxFilling {
 		gap := slices.DeleteFunc(s.gaps[0], func(t *Transfer) bool {
 			if t.stage == queued && t.of.newest != t && s.stranded(s.swept, t) {
-				t.stage, s.shelved[t] = resting, struct{}{}
+				t.stage = resting
+				s.shelved.add(t)
 			}
 			return t.stage != queued || t.of.newest == t
 		})

@@ -36,7 +36,7 @@ func (s *Scheduler) Admit(id record.ID) {
 		t.admitted = false
 		s.reclass(t, t.class, t.need)
 	}
-	if s.admitted = s.byID[id]; s.admitted != nil {
+	if s.admitted = s.byID.get(id); s.admitted != nil {
 		t := s.admitted
 		s.leave(t)
 		t.admitted = true

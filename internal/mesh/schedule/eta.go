@@ -63,7 +63,7 @@ func (s *Scheduler) timeLeft(now time.Time, w *work) bounds {
 		return bounds{0, math.Inf(1)}
 	}
 	long, short := s.timeAtRatesOf(now, window, w), s.timeAtRatesOf(now, max(window/4, leastWindow), w)
-	return bounds{min(long.least, short.least), max(long.most, short.most) + listingTime.Seconds()*float64(len(s.byID)+s.countLeftOut())}
+	return bounds{min(long.least, short.least), max(long.most, short.most) + listingTime.Seconds()*float64(s.byID.len()+s.countLeftOut())}
 }
 
 // timeAtRatesOf goes by the last window of time. At best nothing is added, and each link with work stays as busy as it was then, or on average.
@@ -77,7 +77,7 @@ func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) 
 	// Part of a segment came before the window, or is on its way at the end.
 	margin := float64(n.largest) / 2 / seconds
 	var sources linkSet
-	for _, sh := range w.shares {
+	for _, sh := range w.shares.all() {
 		sources |= sh.sources
 	}
 	rates, used, best := make([]float64, len(s.links)), linkSet(0), 0.0
@@ -98,7 +98,7 @@ func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) 
 		return max(rate, 0)
 	}
 	var slowest float64
-	for origin, sh := range w.shares {
+	for origin, sh := range w.shares.all() {
 		var ofHolders float64
 		for i, rate := range rates {
 			if sh.holders.has(i) {

@@ -105,7 +105,7 @@ func TestThereIsNoEstimateWhileTheEndCannotBeKnown(t *testing.T) {
 func (s *site) addUnchecked(n int, like Snapshot) {
 	like.MadeAt, like.Sites = "0", []string{"0"}
 	for i := range n {
-		s.byID[record.ID(chunk.Sum(fmt.Append(nil, i)))] = &Transfer{Snapshot: like, stage: queued}
+		s.byID.put(record.ID(chunk.Sum(fmt.Append(nil, i))), &Transfer{Snapshot: like, stage: queued})
 	}
 }
 

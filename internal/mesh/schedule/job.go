@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -61,8 +60,8 @@ func (s *Scheduler) putAhead(now time.Time, t *Transfer) {
 		ahead = ahead[max(0, len(ahead)-maxAhead):]
 	}
 	j.keepAhead(ahead)
-	if len(d.current) > maxLeading {
-		oldest := slices.MinFunc(slices.Collect(maps.Keys(d.current)), func(a, b *job) int { return byAge(a.latest(), b.latest()) })
+	if d.current.len() > maxLeading {
+		oldest := slices.MinFunc(slices.Collect(d.current.keys()), func(a, b *job) int { return byAge(a.latest(), b.latest()) })
 		oldest.keepAhead(nil)
 		s.at(now, func(now time.Time) { s.steer(now, oldest) }) // once all that come with t have joined
 	}
@@ -70,7 +69,7 @@ func (s *Scheduler) putAhead(now time.Time, t *Transfer) {
 
 // Promote puts a pending snapshot ahead after all, as when the later one that the site lists has been forgotten.
 func (s *Scheduler) Promote(now time.Time, id record.ID) {
-	if t := s.byID[id]; t != nil && !t.Ahead && len(t.of.ahead) == 0 {
+	if t := s.byID.get(id); t != nil && !t.Ahead && len(t.of.ahead) == 0 {
 		t.Ahead = true
 		s.putAhead(now, t)
 		s.steer(now, t.of)
@@ -78,9 +77,10 @@ func (s *Scheduler) Promote(now time.Time, id record.ID) {
 }
 
 func (j *job) keepAhead(ahead []*Transfer) {
-	j.ahead, j.in.current[j] = ahead, struct{}{}
+	j.ahead = ahead
+	j.in.current.add(j)
 	if len(ahead) == 0 {
-		delete(j.in.current, j)
+		j.in.current.delete(j)
 	}
 }
 
@@ -185,7 +185,7 @@ func (s *Scheduler) lead(now time.Time, t *Transfer) {
 		s.dropWaiting(t)
 	}
 	for _, id := range t.Parents {
-		if parent := s.byID[id]; parent != nil && parent.of == j && !slices.Contains(j.leads, parent) {
+		if parent := s.byID.get(id); parent != nil && parent.of == j && !slices.Contains(j.leads, parent) {
 			s.dropWaiting(t) // They are deltas against what the site lacks, and say nothing of all that it needs.
 		}
 	}

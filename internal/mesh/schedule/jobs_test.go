@@ -96,7 +96,7 @@ func TestTheNewestThatIsKeptLeadsOnceALaterOneIsForgotten(t *testing.T) {
 	for name, forget := range map[string]func(*mesh, *snapshot){
 		"on its way": func(m *mesh, mistake *snapshot) {
 			m.runFor(5 * time.Second)
-			m.sites[1].Drop(m.now, m.sites[1].byID[mistake.ID], false)
+			m.sites[1].Drop(m.now, m.sites[1].byID.get(mistake.ID), false)
 		},
 		"after it has arrived": func(m *mesh, mistake *snapshot) {
 			m.finish(mistake)

@@ -35,7 +35,7 @@ type share struct {
 // work is all that the site lacks.
 type work struct {
 	bytes  bounds
-	shares map[string]*share
+	shares ordered[string, *share]
 	// queued is the distinct bytes in the queue, of which running are of backups that have not committed.
 	queued, running float64
 	// guessed is the bytes of the segments whose sizes are not Exact.
@@ -49,17 +49,17 @@ type work struct {
 	leftOut float64
 }
 
-func (w *work) none() bool { return len(w.shares) == 0 }
+func (w *work) none() bool { return w.shares.len() == 0 }
 
 func (w *work) shareOf(origin string) *share {
-	if w.shares[origin] == nil {
-		w.shares[origin] = &share{holders: math.MaxUint64}
+	if w.shares.get(origin) == nil {
+		w.shares.put(origin, &share{holders: math.MaxUint64})
 	}
-	return w.shares[origin]
+	return w.shares.get(origin)
 }
 
 func (s *Scheduler) workLeft() *work {
-	w, seen := &work{shares: map[string]*share{}}, set[uint64]{}
+	w, seen := &work{}, set[uint64]{}
 	limit := math.MaxUint64 / uint64(1+(s.memory.offered.used+s.memory.newest.used+s.memory.history.used)/maxMarks)
 	var running ratio
 	add := func(t *Transfer) (bytes float64) {
@@ -67,7 +67,7 @@ func (s *Scheduler) workLeft() *work {
 		holders := s.linksWhere(func(l *Link) bool { return t.isAt(l.Site) })
 		sh.holders, sh.sources = sh.holders&holders, sh.sources|holders
 		unqueued := t.Cost - t.fetchedSize
-		for seg := range t.segments {
+		for seg := range t.segments.keys() {
 			if !seg.arrived {
 				size, novel := float64(s.likely(seg)), s.night.seen.compare(seg, limit, seen)
 				each := size / float64(max(len(seg.Segment.Names), 1))
@@ -84,20 +84,20 @@ func (s *Scheduler) workLeft() *work {
 		}
 		return bytes
 	}
-	for _, t := range s.byID {
+	for _, t := range s.byID.all() {
 		if !t.lost || t.stage != parked {
 			s.night.account.enter(t)
 			running.add(0, add(t))
 		}
 	}
-	for t := range s.uncommitted {
-		if len(t.segments) > 0 {
+	for t := range s.uncommitted.keys() {
+		if t.segments.len() > 0 {
 			bytes := add(t)
 			running.add(bytes, bytes)
 		}
 	}
 	s.addLeftOut(w)
-	for _, sh := range w.shares {
+	for _, sh := range w.shares.all() {
 		w.queued, w.unqueued = w.queued+sh.queued*sh.distinct.value(), w.unqueued+sh.unqueued
 	}
 	w.running = w.queued * running.value()
@@ -122,7 +122,7 @@ func (n *night) bytesLeft(w *work) bounds {
 	a, distinct := n.account, n.distinct
 	a.cost += w.leftOut
 	distinct.add(0, a.cost*fairSample)
-	for _, sh := range w.shares {
+	for _, sh := range w.shares.all() {
 		distinct.add(sh.queued*sh.distinct.value(), sh.queued)
 	}
 	yield := n.offerYield.value()

@@ -3,10 +3,10 @@ package schedule
 import "time"
 
 // Transfers returns about how many backups and snapshots are on their way.
-func (s *Scheduler) Transfers() int { return max(len(s.busy), len(s.uncommitted)) }
+func (s *Scheduler) Transfers() int { return max(s.busy.len(), s.uncommitted.len()) }
 
 // HasSegments reports whether any is waiting, moving, being prepared or being stored.
-func (s *Scheduler) HasSegments() bool { return len(s.busy) > 0 }
+func (s *Scheduler) HasSegments() bool { return s.busy.len() > 0 }
 
 // queuedFor is how long beyond a round trip a segment must have waited to show what its link carries.
 const queuedFor = 400 * time.Millisecond

@@ -323,7 +323,7 @@ func (m *mesh) check(s *site, t *Transfer) {
 }
 
 func (m *mesh) refresh(s *site, snap *snapshot) {
-	if t := s.byID[snap.ID]; t != nil {
+	if t := s.byID.get(snap.ID); t != nil {
 		holders, reachable := m.holders(snap, s.index)
 		s.Holders(t, holders)
 		if reachable {

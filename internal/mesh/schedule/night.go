@@ -145,7 +145,7 @@ func (s *Scheduler) sampleNight(now time.Time) {
 	if reach := s.linksWhere(func(*Link) bool { return true }); reach != n.reach {
 		n.reach, n.steady = reach, now
 	}
-	if n.behind.IsZero() || now.Sub(n.samples[len(n.samples)-1].at) < sampleEvery+sampleEach*time.Duration(len(s.byID)+len(s.leftOut)+len(s.segments)) {
+	if n.behind.IsZero() || now.Sub(n.samples[len(n.samples)-1].at) < sampleEvery+sampleEach*time.Duration(s.byID.len()+s.leftOut.len()+len(s.segments)) {
 		return
 	}
 	w := s.workLeft()

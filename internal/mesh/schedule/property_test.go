@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -42,7 +41,11 @@ func (c *chaos) want() Want {
 }
 
 func (c *chaos) withPending(do func(*Transfer)) {
-	pending := slices.SortedFunc(maps.Values(c.byID), byAge)
+	var pending []*Transfer
+	for _, t := range c.byID.all() {
+		pending = append(pending, t)
+	}
+	slices.SortFunc(pending, byAge)
 	takeAny(c.luck, &pending, do)
 }
 
@@ -186,7 +189,7 @@ func TestAfterAnyHistoryEverySnapshotArrivesAndNothingIsLeft(t *testing.T) {
 		}
 		left := []int{
 			len(c.errands), c.memory.errands.used,
-			len(c.byID), len(c.byBackup), len(c.datasets), len(c.busy), len(c.parked), len(c.uncommitted), len(c.segments), len(c.gaps), c.filling,
+			c.byID.len(), len(c.byBackup), c.datasets.len(), c.busy.len(), c.parked.len(), c.uncommitted.len(), len(c.segments), len(c.gaps), c.filling,
 			c.memory.offered.used, c.memory.newest.used, c.memory.history.used, int(c.waiting.upTo(history)), len(c.round.next),
 		}
 		for _, l := range c.links {

@@ -66,14 +66,14 @@ type Scheduler struct {
 	// swept and passed are when sweep and passStuck last ran, and lastMissed when a snapshot last became pending that had not been offered.
 	lastMissed, swept, passed time.Time
 
-	byID        map[record.ID]*Transfer
+	byID        ordered[record.ID, *Transfer]
 	byBackup    map[record.Key]*Transfer
-	uncommitted set[*Transfer]
-	datasets    map[Dataset]*dataset
+	uncommitted orderedSet[*Transfer]
+	datasets    ordered[Dataset, *dataset]
 	// busy are the transfers that have segments, and parked those that no site in reach has.
-	busy, parked set[*Transfer]
+	busy, parked orderedSet[*Transfer]
 	// shelved is the history that rests while it is stranded. Some may have left.
-	shelved  set[*Transfer]
+	shelved  orderedSet[*Transfer]
 	errands  set[*Transfer]
 	admitted *Transfer
 	// gaps are the stretches of history that wait for a start. filling counts those that have one.
@@ -110,15 +110,14 @@ type timer struct {
 // New returns a scheduler without links or work. Each site must use its own seed.
 func New(seed uint64) *Scheduler {
 	s := &Scheduler{
-		random: rand.New(rand.NewPCG(seed, 0)), byID: map[record.ID]*Transfer{}, byBackup: map[record.Key]*Transfer{},
-		datasets: map[Dataset]*dataset{}, busy: set[*Transfer]{}, parked: set[*Transfer]{}, round: round{served: set[Dataset]{}},
-		uncommitted: set[*Transfer]{}, shelved: set[*Transfer]{}, errands: set[*Transfer]{}, segments: map[segment.ID][]*Segment{}, checks: newCheckQueues(),
+		random: rand.New(rand.NewPCG(seed, 0)), byBackup: map[record.Key]*Transfer{}, round: round{served: set[Dataset]{}},
+		errands: set[*Transfer]{}, segments: map[segment.ID][]*Segment{}, checks: newCheckQueues(),
 	}
 	s.timers.less = func(a, b timer) bool { return a.at.Before(b.at) }
 	s.memory.offered, s.memory.newest, s.memory.history = newBudget(offeredNames), newBudget(newestNames), newBudget(historyNames)
 	s.memory.errands = newBudget(math.MaxInt) // They are few, and each has about a page.
 	s.night.byOrigin, s.night.byLink = map[string]int64{}, map[string]int64{}
-	s.window = window{Size: Window, leftOut: map[Dataset]*leftOut{}}
+	s.Size = Window
 	s.announced.Limit = maxAnnounced
 	return s
 }
@@ -144,7 +143,7 @@ func (s *Scheduler) Tick(now time.Time) {
 
 // Idle reports whether the passing of a second or so would change nothing.
 func (s *Scheduler) Idle() bool {
-	return len(s.busy) == 0 && len(s.shelved) == 0 && len(s.timers.items) == 0
+	return s.busy.len() == 0 && s.shelved.len() == 0 && len(s.timers.items) == 0
 }
 
 // Status describes what a site lacks.
@@ -164,12 +163,12 @@ func (s *Scheduler) Status() (st Status) {
 	for _, l := range s.links {
 		st.Queued += l.load
 	}
-	for _, l := range s.leftOut {
+	for _, l := range s.leftOut.all() {
 		if st.Backlog += l.listed; l.listed > 0 && (st.Oldest.IsZero() || l.since.Before(st.Oldest)) {
 			st.Oldest = l.since
 		}
 	}
-	for _, t := range s.byID {
+	for _, t := range s.byID.all() {
 		if t.lost && t.stage == parked {
 			continue
 		}

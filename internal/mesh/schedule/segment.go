@@ -122,10 +122,8 @@ func (s *Scheduler) add(t *Transfer, w Want, b *budget) *Segment {
 	for _, site := range t.holders {
 		seg.sources = append(seg.sources, source{Source: Source{Site: site}, link: s.Link(site)})
 	}
-	if len(t.segments) == 0 {
-		t.segments, s.busy[t] = set[*Segment]{}, struct{}{}
-	}
-	t.segments[seg] = struct{}{}
+	s.busy.add(t)
+	t.segments.add(seg)
 	s.segments[w.ID] = append(s.segments[w.ID], seg)
 	seg.charge(1)
 	s.queue(seg)
@@ -175,7 +173,7 @@ func (s *Scheduler) unqueue(seg *Segment) {
 // reclass gives a transfer a new place in the order.
 func (s *Scheduler) reclass(t *Transfer, c class, need int64) {
 	t.class, t.need = c, need
-	for seg := range t.segments {
+	for seg := range t.segments.keys() {
 		if seg.state == waiting {
 			s.unqueue(seg)
 			s.queue(seg)
@@ -225,7 +223,7 @@ func (s *Scheduler) withdraw(seg *Segment, site string) {
 }
 
 func (s *Scheduler) dropWaiting(t *Transfer) {
-	for seg := range t.segments {
+	for seg := range t.segments.keys() {
 		if seg.state == waiting {
 			s.remove(seg)
 		}
@@ -244,9 +242,10 @@ func (s *Scheduler) remove(seg *Segment) {
 	if len(s.segments[seg.ID]) == 0 {
 		delete(s.segments, seg.ID)
 	}
-	delete(t.segments, seg)
-	if len(t.segments) == 0 {
-		delete(s.busy, t)
+	t.segments.delete(seg)
+	if t.segments.len() == 0 {
+		s.busy.delete(t)
+		t.segments = orderedSet[*Segment]{} // A map keeps its memory.
 	}
 	s.advance(t)
 }

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"maps"
 	"slices"
 	"time"
 )
@@ -49,18 +48,18 @@ func (s *Scheduler) stranded(now time.Time, t *Transfer) (stalled bool) {
 // passStranded starts what waits for stranded snapshots. Those that are under way go on trying,
 // and so show when their links work again. The history that was shelved then takes its turn.
 func (s *Scheduler) passStranded(now time.Time) {
-	for _, t := range slices.Collect(maps.Keys(s.busy)) {
+	for _, t := range slices.Collect(s.busy.keys()) {
 		if t.stage == active && t.errand == nil && !t.asleep && s.stranded(now, t) {
 			s.openSides(t)
 			s.steer(now, t.of)
 		}
 	}
 	var freed []*Transfer
-	for t := range s.shelved {
+	for t := range s.shelved.keys() {
 		if t.stage == resting && t.of.newest != t && s.stranded(now, t) {
 			continue
 		}
-		if delete(s.shelved, t); t.stage == resting {
+		if s.shelved.delete(t); t.stage == resting {
 			freed = append(freed, t)
 		}
 	}

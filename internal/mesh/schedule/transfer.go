@@ -3,7 +3,6 @@ package schedule
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
@@ -145,7 +144,7 @@ type Transfer struct {
 	reserve  int
 	reserved *budget
 
-	segments set[*Segment]
+	segments orderedSet[*Segment]
 	// waiting is the expected bytes of those that have not started. moved is when one last started or arrived, or a check ended.
 	waiting int64
 	moved   time.Time
@@ -216,7 +215,8 @@ func (s *Scheduler) Offer(now time.Time, backup record.Key, since uint64, w Want
 	t := s.byBackup[backup]
 	if t == nil {
 		t = s.newTransfer(backup)
-		t.Since, s.uncommitted[t] = since, struct{}{}
+		t.Since = since
+		s.uncommitted.add(t)
 	}
 	t.origin, t.heard = from.Site, now
 	if t.stage != offered && (t.planned || s.trickles(now, t, from) || t.of.latest() != t && t.stage != active) {
@@ -245,7 +245,7 @@ func (s *Scheduler) StillRunning(now time.Time, backup record.Key) {
 
 // AwaitsCommit returns the transfer of a running backup if all that it has offered has arrived, and otherwise nil.
 func (s *Scheduler) AwaitsCommit(backup record.Key) *Transfer {
-	if t := s.byBackup[backup]; t != nil && t.stage == offered && len(t.segments) == 0 {
+	if t := s.byBackup[backup]; t != nil && t.stage == offered && t.segments.len() == 0 {
 		return t
 	}
 	return nil
@@ -255,12 +255,12 @@ func (s *Scheduler) AwaitsCommit(backup record.Key) *Transfer {
 // catalog may refer to, since is the least that was given with their offers, and else limit.
 func (s *Scheduler) Receiving(now time.Time, limit uint64) (since uint64, receiving bool) {
 	since = limit
-	for t := range s.busy {
+	for t := range s.busy.keys() {
 		if receiving = t.errand == nil; receiving {
 			break
 		}
 	}
-	for t := range s.uncommitted {
+	for t := range s.uncommitted.keys() {
 		if now.Sub(t.heard) < quietAfter {
 			since, receiving = min(since, t.Since), true
 		}
@@ -272,7 +272,7 @@ func (s *Scheduler) Receiving(now time.Time, limit uint64) (since uint64, receiv
 func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 	var added []*Transfer
 	for _, snapshot := range snapshots {
-		if old := s.byID[snapshot.ID]; old != nil { // It has been listed and lost again, or undeleted.
+		if old := s.byID.get(snapshot.ID); old != nil { // It has been listed and lost again, or undeleted.
 			s.finish(now, old, false)
 		}
 		t := s.admit(now, snapshot)
@@ -288,11 +288,12 @@ func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 // admit holds a snapshot that is not held. line must follow.
 func (s *Scheduler) admit(now time.Time, snapshot Snapshot) *Transfer {
 	t := s.byBackup[snapshot.Backup]
-	if _, unclaimed := s.uncommitted[t]; !unclaimed { // One backup may have been committed at two sites.
+	if !s.uncommitted.has(t) { // One backup may have been committed at two sites.
 		t = s.newTransfer(snapshot.Backup)
 	}
-	t.Snapshot, t.Arrived, s.byID[snapshot.ID] = snapshot, now, t
-	delete(s.uncommitted, t)
+	t.Snapshot, t.Arrived = snapshot, now
+	s.byID.put(snapshot.ID, t)
+	s.uncommitted.delete(t)
 	s.join(now, t)
 	return t
 }
@@ -307,11 +308,11 @@ func (s *Scheduler) line(now time.Time, added []*Transfer) {
 }
 
 // Has reports whether a snapshot is pending.
-func (s *Scheduler) Has(id record.ID) bool { return s.byID[id] != nil }
+func (s *Scheduler) Has(id record.ID) bool { return s.byID.get(id) != nil }
 
 // Hurry puts a pending snapshot before all others.
 func (s *Scheduler) Hurry(id record.ID) {
-	if t := s.byID[id]; t != nil && t.class != urgent {
+	if t := s.byID.get(id); t != nil && t.class != urgent {
 		s.leave(t)
 		s.reclass(t, urgent, t.need)
 		s.activate(t)
@@ -325,14 +326,14 @@ func (s *Scheduler) Drop(now time.Time, t *Transfer, listed bool) { s.finish(now
 func (s *Scheduler) Holders(t *Transfer, sites []string) {
 	for _, site := range sites {
 		if !slices.Contains(t.holders, site) {
-			for seg := range t.segments {
+			for seg := range t.segments.keys() {
 				s.hold(seg, Source{Site: site})
 			}
 		}
 	}
 	for _, site := range t.holders {
 		if !slices.Contains(sites, site) {
-			for seg := range t.segments {
+			for seg := range t.segments.keys() {
 				s.withdraw(seg, site)
 			}
 		}
@@ -343,12 +344,12 @@ func (s *Scheduler) Holders(t *Transfer, sites []string) {
 // Fetching yields the snapshots that have segments to fetch or are shelved, and so would gain by further holders.
 func (s *Scheduler) Fetching() iter.Seq[*Transfer] {
 	return func(yield func(*Transfer) bool) {
-		for t := range s.busy {
+		for t := range s.busy.keys() {
 			if t.stage != offered && t.stage != gone && t.errand == nil && !yield(t) {
 				return
 			}
 		}
-		for t := range s.shelved {
+		for t := range s.shelved.keys() {
 			if t.stage == resting && !yield(t) {
 				return
 			}
@@ -357,7 +358,7 @@ func (s *Scheduler) Fetching() iter.Seq[*Transfer] {
 }
 
 // Parked yields the snapshots that no site in reach had. They wait for Wake.
-func (s *Scheduler) Parked() iter.Seq[*Transfer] { return maps.Keys(s.parked) }
+func (s *Scheduler) Parked() iter.Seq[*Transfer] { return s.parked.keys() }
 
 // Wake has parked snapshots tried again.
 func (s *Scheduler) Wake(now time.Time, transfers ...*Transfer) {
@@ -369,8 +370,8 @@ func (s *Scheduler) Wake(now time.Time, transfers ...*Transfer) {
 func (s *Scheduler) Recheck(now time.Time) {
 	s.Wake(now, slices.Collect(s.Parked())...)
 	s.retryLeftOut()
-	for _, t := range s.byID {
-		t.recheck, t.outdated = t.stage == active || len(t.segments) > 0, t.checking
+	for _, t := range s.byID.all() {
+		t.recheck, t.outdated = t.stage == active || t.segments.len() > 0, t.checking
 		if t.stage == active {
 			t.asleep, t.planned, t.passes, t.Resume = false, false, 0, Resume{}
 			s.dropWaiting(t)
@@ -380,7 +381,7 @@ func (s *Scheduler) Recheck(now time.Time) {
 }
 
 func (s *Scheduler) activate(t *Transfer) {
-	delete(s.parked, t)
+	s.parked.delete(t)
 	t.stage = active
 	s.advance(t)
 }
@@ -398,10 +399,10 @@ func (s *Scheduler) fail(now time.Time, t *Transfer, next stage) {
 	s.stop(t, next)
 	s.steer(now, t.of)
 	if next == parked {
-		s.parked[t] = struct{}{}
+		s.parked.add(t)
 		return
 	}
-	pause := min(firstRetry<<min(t.Failures, 20), lastRetry+time.Duration(len(s.byID))*retryEach)
+	pause := min(firstRetry<<min(t.Failures, 20), lastRetry+time.Duration(s.byID.len())*retryEach)
 	t.Failures++
 	s.at(now.Add(pause), func(now time.Time) {
 		if t.stage == resting {
@@ -420,9 +421,9 @@ func (s *Scheduler) finish(now time.Time, t *Transfer, listed bool) {
 		defer s.steer(now, t.of)
 	}
 	s.stop(t, gone)
-	delete(s.parked, t)
-	delete(s.uncommitted, t)
-	delete(s.byID, t.ID)
+	s.parked.delete(t)
+	s.uncommitted.delete(t)
+	s.byID.delete(t.ID)
 	if s.byBackup[t.Backup] == t {
 		delete(s.byBackup, t.Backup)
 	}
@@ -430,18 +431,18 @@ func (s *Scheduler) finish(now time.Time, t *Transfer, listed bool) {
 
 // sweep drops what no site in reach can serve. A snapshot's next check then finds that it has no holder.
 func (s *Scheduler) sweep(now time.Time) {
-	for t := range s.busy {
-		for seg := range t.segments {
+	for t := range s.busy.keys() {
+		for seg := range t.segments.keys() {
 			if t.stage != offered && seg.state == waiting && seg.Body == nil && !seg.servable() {
 				s.remove(seg)
 			}
 		}
 	}
-	for t := range s.uncommitted {
+	for t := range s.uncommitted.keys() {
 		if now.Sub(t.heard) < forgetAfter {
 			continue
 		}
-		if len(t.segments) > 0 {
+		if t.segments.len() > 0 {
 			s.Link(t.origin).epoch++
 		}
 		s.finish(now, t, false)

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -28,7 +27,7 @@ type window struct {
 	// Unread says that the caller has yet to read some datasets, so the totals are too low.
 	Unread bool
 
-	leftOut map[Dataset]*leftOut
+	leftOut ordered[Dataset, *leftOut]
 	// reach is the links that were in reach at the last Rotate.
 	reach linkSet
 }
@@ -47,10 +46,10 @@ type leftOut struct {
 }
 
 func (s *Scheduler) leaveOut(snapshot *Snapshot, since time.Time, lost bool) *leftOut {
-	l := s.leftOut[snapshot.Dataset]
+	l := s.leftOut.get(snapshot.Dataset)
 	if l == nil {
 		l = &leftOut{since: since}
-		s.leftOut[snapshot.Dataset] = l
+		s.leftOut.put(snapshot.Dataset, l)
 	}
 	if l.count++; !lost {
 		l.listed, l.cost, l.unbounded = l.listed+1, l.cost+snapshot.Cost, l.unbounded || snapshot.Unbounded
@@ -64,7 +63,7 @@ func (s *Scheduler) leaveOut(snapshot *Snapshot, since time.Time, lost bool) *le
 
 // spare reports whether the transfer is history on which nothing is being done.
 func (t *Transfer) spare() bool {
-	return t.stage != active && !t.checking && len(t.segments) == 0 && t.class != urgent && !t.Cumulative && t != t.of.newest && t != t.of.latest()
+	return t.stage != active && !t.checking && t.segments.len() == 0 && t.class != urgent && !t.Cumulative && t != t.of.newest && t != t.of.latest()
 }
 
 // shelf is the spare transfers of one dataset.
@@ -77,7 +76,7 @@ type shelf struct {
 // Rotate leaves out the history for which there is no room, and returns the datasets whose history there is room for.
 // It takes time in proportion to what is held. The caller must not call it while it reads snapshots for Refill.
 func (s *Scheduler) Rotate(now time.Time) (next []Dataset) {
-	if len(s.leftOut) == 0 && len(s.byID) <= 2*s.Size {
+	if s.leftOut.len() == 0 && s.byID.len() <= 2*s.Size {
 		return nil
 	}
 	if reach := s.linksWhere(func(*Link) bool { return true }); reach != s.reach {
@@ -89,8 +88,8 @@ func (s *Scheduler) Rotate(now time.Time) (next []Dataset) {
 		return nil
 	}
 	var waiting []Dataset
-	for name, l := range s.leftOut {
-		switch d := s.datasets[name]; {
+	for name, l := range s.leftOut.all() {
+		switch d := s.datasets.get(name); {
 		case ready >= s.Size:
 			return next
 		case now.Before(l.retry):
@@ -102,7 +101,7 @@ func (s *Scheduler) Rotate(now time.Time) (next []Dataset) {
 	}
 	for _, name := range waiting { // A dataset that is backed up very often always has a newer snapshot on its way.
 		if queued < s.Size {
-			next, queued = append(next, name), queued+s.leftOut[name].count
+			next, queued = append(next, name), queued+s.leftOut.get(name).count
 		}
 	}
 	return next
@@ -136,14 +135,14 @@ func isGone(t *Transfer) bool { return t.stage == gone }
 
 func (s *Scheduler) shelves() (all []*shelf, held int) {
 	shelves := map[*dataset]*shelf{}
-	for _, t := range s.byID {
+	for _, t := range s.byID.all() {
 		if !t.spare() {
 			continue
 		}
 		sh := shelves[t.of.in]
 		if sh == nil {
 			sh = &shelf{}
-			shelves[t.of.in] = sh
+			shelves[t.of.in], all = sh, append(all, sh)
 		}
 		sh.transfers, held = append(sh.transfers, t), held+1
 		if t.stage == queued {
@@ -152,7 +151,7 @@ func (s *Scheduler) shelves() (all []*shelf, held int) {
 			}
 		}
 	}
-	return slices.Collect(maps.Values(shelves)), held
+	return all, held
 }
 
 func (s *Scheduler) shed(now time.Time, sh *shelf, retry time.Time) {
@@ -174,14 +173,14 @@ func (s *Scheduler) shed(now time.Time, sh *shelf, retry time.Time) {
 }
 
 func (s *Scheduler) countLeftOut() (count int) {
-	for _, l := range s.leftOut {
+	for _, l := range s.leftOut.all() {
 		count += l.count
 	}
 	return count
 }
 
 func (s *Scheduler) retryLeftOut() {
-	for _, l := range s.leftOut {
+	for _, l := range s.leftOut.all() {
 		l.retry = time.Time{}
 	}
 }
@@ -189,8 +188,8 @@ func (s *Scheduler) retryLeftOut() {
 // Refill takes all the pending snapshots of a dataset, oldest first, but for those that Pending has yet to be given.
 // Each job's newest is held, and put ahead if it has been history. The rest is held too if withHistory is set, and otherwise counted.
 func (s *Scheduler) Refill(now time.Time, name Dataset, snapshots []Snapshot, withHistory bool) {
-	before := cmp.Or(s.leftOut[name], &leftOut{since: now})
-	delete(s.leftOut, name)
+	before := cmp.Or(s.leftOut.get(name), &leftOut{since: now})
+	s.leftOut.delete(name)
 	newest := map[record.Job]record.ID{}
 	for _, snapshot := range snapshots {
 		if snapshot.Ahead {
@@ -219,9 +218,9 @@ func (s *Scheduler) Refill(now time.Time, name Dataset, snapshots []Snapshot, wi
 // Stale returns the datasets that are worth reading again when the catalog has changed: those
 // with history that is only counted, or with a job whose history may have become its newest.
 func (s *Scheduler) Stale() []Dataset {
-	names := slices.Collect(maps.Keys(s.leftOut))
-	for name, d := range s.datasets {
-		if len(d.current) < len(d.jobs) && s.leftOut[name] == nil {
+	names := slices.Collect(s.leftOut.keys())
+	for name, d := range s.datasets.all() {
+		if d.current.len() < len(d.jobs) && s.leftOut.get(name) == nil {
 			names = append(names, name)
 		}
 	}
@@ -230,7 +229,7 @@ func (s *Scheduler) Stale() []Dataset {
 
 // addLeftOut adds the history that is only counted to the work that is left.
 func (s *Scheduler) addLeftOut(w *work) {
-	for _, l := range s.leftOut {
+	for _, l := range s.leftOut.all() {
 		if l.listed > 0 {
 			sh := w.shareOf(l.madeAt)
 			holders := s.linksWhere(func(link *Link) bool { return slices.Contains(l.sites, link.Site) })

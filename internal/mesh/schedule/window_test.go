@@ -28,7 +28,7 @@ func (m *mesh) withWindow(s *site, size int) *int {
 			}
 			s.Refill(m.now, name, lacked, true)
 		}
-		*most = max(*most, len(s.byID))
+		*most = max(*most, s.byID.len())
 	})
 	return most
 }
@@ -56,7 +56,7 @@ func TestAWindowOfHistoryIsAsQuickAsAllOfIt(t *testing.T) {
 		t.Errorf("%d MiB seem to be left", left/mib)
 	}
 	took := m.finish(newest...) + time.Second
-	within(t, "each newest", took, m.bound(newest...), 1.25)
+	within(t, "each newest", took, m.bound(newest...), 1.18)
 	within(t, "all", took+m.finish(), m.bound(m.snapshots...), 1.02)
 	if *most > hosts+3*size {
 		t.Errorf("it held %d snapshots", *most)
