@@ -13,7 +13,8 @@
 // Only a window of history is held in memory (window.go).
 // A manifest travels in the same way, in segments that its plan names (plan.go).
 //
-// The caller reports what it hears, and asks NextCheck and NextFetch for work.
+// The caller reports the offers of running backups (offer.go) and the snapshots that the
+// catalog brings (pending.go), and asks NextCheck and NextFetch for work. Equal calls get equal answers.
 package schedule
 
 import (
