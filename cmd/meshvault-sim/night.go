@@ -20,7 +20,7 @@ import (
 
 func nightCommand() *cobra.Command {
 	cfg := realnight.NewConfig(os.Stderr)
-	var length time.Duration
+	var length, spread time.Duration
 	var product string
 	var alone, asJSON bool
 	cmd := &cobra.Command{
@@ -38,7 +38,11 @@ func nightCommand() *cobra.Command {
 		if cfg.Down > 0 {
 			cfg.Kill = "node"
 		}
-		if err := cmp.Or(cfg.MakeReal(length, cfg.Nodes), cfg.Check(true), proc.Require("zstd")); err != nil {
+		err := cfg.MakeReal(length, cfg.Nodes)
+		if cmd.Flags().Changed("spread") {
+			cfg.Spread = spread
+		}
+		if err := cmp.Or(err, cfg.Check(true), proc.Require("zstd")); err != nil {
 			return err
 		}
 		if cfg.Stretch < 0 || cfg.Profile && cfg.Logs == "" {
@@ -69,6 +73,8 @@ func nightCommand() *cobra.Command {
 	f.BoolVar(&alone, "alone", false, "leave out the other traffic on the links into the last site")
 	f.DurationVar(&length, "length", night.RealLength, "speed up the links and the hosts, for a night of this length")
 	f.Float64Var(&cfg.Workload.Scale, "scale", 1, "multiply the data and the links' rates by this `factor`")
+	f.DurationVar(&spread, "spread", 0, "start the hosts over this long (default: a third of the length)")
+	f.BoolVar(&cfg.LargestFirst, "largest-first", false, "start the hosts with the most to send first, as a site starts its agents")
 	f.IntVar(&cfg.Nodes, "nodes", 6, "nodes at each site")
 	f.IntVar(&cfg.Nights, "nights", 1, "successive nights to measure")
 	f.IntVar(&cfg.Backlog, "backlog", 0, "cut the last site off for this many `nights`, and heal as the measured night starts")

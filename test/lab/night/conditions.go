@@ -23,6 +23,8 @@ type Conditions struct {
 	SlowLink string
 	// Spread is the time over which the hosts of a measured night start.
 	Spread time.Duration
+	// LargestFirst starts the hosts of a real night in the order that a site gives its agents, and not at random.
+	LargestFirst bool
 }
 
 func (c Conditions) check(shaped bool) error {

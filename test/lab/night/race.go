@@ -1,9 +1,11 @@
 package night
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -41,10 +43,14 @@ func (r *run) newRace() *race {
 	return &race{tool: r.tool, hosts: r.hosts, parallel: r.parallel, start: time.Now(), results: results, ended: make(chan struct{})}
 }
 
-// spread has the hosts start at even steps over a span of time, in an order that the seed decides.
-func (r *race) spread(over time.Duration, seed uint64) {
-	for step, host := range rand.New(rand.NewPCG(seed, 0)).Perm(len(r.results)) {
-		r.results[host].delay = over * time.Duration(step) / time.Duration(len(r.results))
+// spread has the hosts start at even steps over a span of time, in an order that the seed decides unless the largest go first.
+func (r *race) spread(c Conditions, seed uint64) {
+	order := rand.New(rand.NewPCG(seed, 0)).Perm(len(r.results))
+	if c.LargestFirst {
+		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(r.hosts[b].Noise, r.hosts[a].Noise) })
+	}
+	for step, host := range order {
+		r.results[host].delay = c.Spread * time.Duration(step) / time.Duration(len(r.results))
 	}
 }
 

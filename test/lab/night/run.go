@@ -232,7 +232,7 @@ func (r *run) measure(ctx context.Context, report *Report, needed demand.Demand,
 	}
 	defer stopCompetitors()
 	race := r.newRace()
-	race.spread(r.Spread, r.Workload.Seed)
+	race.spread(r.Conditions, r.Workload.Seed)
 	waitForStress := r.startStress(ctx, race, needed, missed, m, report)
 	stopSampling := r.sample(race, m)
 	err = race.run(ctx, r.keeps)

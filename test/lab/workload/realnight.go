@@ -12,9 +12,8 @@ func realNight(l *layout) {
 	for _, h := range l.hosts("media", count(60), 0.8) {
 		m := media{h.path("scans"), 0, l.size(1650 * mb * h.share), l.size(20 * mb * h.share), l.fork()}
 		l.add(h, &lightHistory{m, night(l.cfg.History)})
-	}
-	for i := range l.Hosts {
-		l.Hosts[i].Slow = true
+		added := &l.Hosts[len(l.Hosts)-1]
+		added.Slow, added.Noise = true, int64(m.nightly)
 	}
 	for _, h := range l.hosts("disk", count(8), 0.5) {
 		d := l.scatteredDisk(h, diskBytes*h.share, diskBytes/RealNightEdits)

@@ -67,6 +67,7 @@ type Host struct {
 	Dir        string
 	Image      string // of a virtual machine: a qcow2 file outside Dir, with the bytes of its only file, DiskName
 	Slow       bool   // it is among those that upload slowly in a real night
+	Noise      int64  // the bytes of noise that it writes in a real night, which are nearly all that the night sends
 	HugeFolder bool   // it has a folder with a very great number of files
 }
 
