@@ -9,11 +9,10 @@ const RealNightEdits = 1000
 func realNight(l *layout) {
 	const diskBytes = 1000 * mb
 	count := func(hosts int) int { return min(hosts, l.size(10*float64(hosts))) } // A tiny fleet has fewer.
-	for _, h := range l.hosts("media", count(60), 0.8) {
+	for i, h := range l.hosts("media", count(60), 0.8) {
 		m := media{h.path("scans"), 0, l.size(1650 * mb * h.share), l.size(20 * mb * h.share), l.fork()}
 		l.add(h, &lightHistory{m, night(l.cfg.History)})
-		added := &l.Hosts[len(l.Hosts)-1]
-		added.Slow, added.Noise = true, int64(m.nightly)
+		l.Hosts[i].Slow, l.Hosts[i].Noise = true, int64(m.nightly) // These are the first hosts.
 	}
 	for _, h := range l.hosts("disk", count(8), 0.5) {
 		d := l.scatteredDisk(h, diskBytes*h.share, diskBytes/RealNightEdits)
