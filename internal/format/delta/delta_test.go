@@ -76,6 +76,47 @@ func TestSmallEditsMakeSmallPatches(t *testing.T) {
 	}
 }
 
+func TestDenseEditsAreFollowedAcrossInsertionsAndDeletions(t *testing.T) {
+	const rows, row, edit, inserted = 4000, 100, 4, 2000
+	base := sample.Noise(1, rows*row)
+	var target []byte
+	for i := 0; i < rows; i++ {
+		switch i % 1000 {
+		case 300:
+			target = append(target, sample.Noise(byte(2+i/1000), inserted)...)
+		case 800:
+			i += 100
+		}
+		target = append(append(target, base[i*row:][:row-edit]...), make([]byte, edit)...)
+	}
+	var e Encoder
+	e.Reset(basesOf(base))
+	e.Add(target, ignore)
+	if _, literals := e.Since(Mark{}); literals > 2*(rows*edit+rows/1000*inserted) {
+		t.Errorf("%d bytes of %d are spelt out", literals, len(target))
+	}
+}
+
+func TestPhrasesFromElsewhereAreNotFollowed(t *testing.T) {
+	const rows, row, phrase = 1000, 1000, 80
+	base := sample.Noise(1, rows*row)
+	target := slices.Clone(base)
+	for i := range rows {
+		copy(target[i*row+row/2:], base[(i+rows/2)%rows*row&^(farStride-1):][:phrase])
+	}
+	var e Encoder
+	e.Reset(basesOf(base))
+	jumps := 0
+	e.Add(target, func(at, from, _ int) {
+		if at != from {
+			jumps++
+		}
+	})
+	if jumps > rows/10 {
+		t.Errorf("%d of %d phrases were followed", jumps, rows)
+	}
+}
+
 func FuzzApply(f *testing.F) {
 	f.Add([]byte{1, 4, 2}, []byte("x"), []byte("abcdefgh"), uint16(5))
 	f.Fuzz(func(t *testing.T, steps, literals, base []byte, size uint16) {

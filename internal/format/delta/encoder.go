@@ -8,12 +8,13 @@ import (
 const (
 	// minResume is the shortest copy worth a step when it needs no jump, and minJump when it does.
 	minResume, minJump = 6, 24
-	// minScatteredJump takes the place of minJump among scattered bases, which have many more phrases in common with anything.
-	minScatteredJump = 64
 	// settled is the length from which a copy is taken without looking for a better one.
 	settled = 64
 	// Matches are more than common phrases once they have covered certain bytes with jumps of at most nearJump.
 	certain, nearJump = 384, 48
+	// A shorter match is most likely a phrase, and following it would lose the target's place in the bases. It is taken if it lies
+	// from gapBefore before the gap to gapAfter beyond it, for up to mostJumps long jumps. Elsewhere it is taken only after patience misses.
+	gapBefore, gapAfter, mostJumps, patience = 512, 4096, 16, 128
 
 	// The strides are the distances between the places in the two tables. Every common run of window+stride bytes can be found.
 	nearStride, farStride = 8, 64
@@ -23,7 +24,7 @@ const (
 	// After firstLook misses, and each time that they have doubled, the near table
 	// takes in reachPerMiss bytes for each, up to maxReach, around the expected place.
 	firstLook, reachPerMiss, maxReach = 16, 16, 8 << 10
-	// From lostAfter misses on the search is in new data, and passes over phrases. It starts afresh after restartAfter.
+	// From lostAfter misses on the search is in new data, and passes over phrases outside the gap. It starts afresh after restartAfter.
 	lostAfter, restartAfter = 256, 4096
 )
 
@@ -33,9 +34,6 @@ const (
 // Most of a target lies in step with its bases, and is found by comparing the two. Only where that
 // fails are the bytes around the expected place indexed. A sparse index of all the rest finds what has moved.
 type Encoder struct {
-	// Scattered says that the bases are from many places, each for a small part of the targets. Reset clears it.
-	Scattered bool
-
 	bases     *Bases
 	near, far table
 	// indexed says which strips have been entered in near.
@@ -49,12 +47,20 @@ type match struct{ at, from, n int }
 
 func (m match) end() int { return m.at + m.n }
 
+// A gap begins where the target was last in step with the bases. jumps counts the long ones since.
+type gap struct{ at, from, jumps int }
+
+// mayEndAt reports whether an insertion, a deletion or a replacement would explain a match at i that comes from there.
+func (g gap) mayEndAt(i, from int) bool {
+	return g.jumps < mostJumps && from >= g.from-gapBefore && from <= g.from+i-g.at+gapAfter
+}
+
 // Mark is a point in a patch that an Encoder can return to.
 type Mark struct{ steps, literals, cursor int }
 
 // Reset starts an empty patch against bases, which must be under 4 GiB and have no skipped part.
 func (e *Encoder) Reset(bases *Bases) {
-	e.bases, e.cursor, e.Scattered = bases, 0, false
+	e.bases, e.cursor = bases, 0
 	e.patch = Patch{e.patch.Steps[:0], e.patch.Literals[:0]}
 	size := bases.Size()
 	e.indexed = append(e.indexed[:0], make([]bool, size/strip+1)...)
@@ -106,10 +112,7 @@ func (e *Encoder) search(target []byte) []match {
 	anchor := offset   // the same, as of the last long match
 	// misses counts the places tried since a match that was more than a common phrase, and inStep the bytes matched since a long jump.
 	misses, widenAt, inStep := 0, firstLook, 0
-	leastJump := minJump
-	if e.Scattered {
-		leastJump = minScatteredJump
-	}
+	open := gap{from: e.cursor}
 	for i := 0; i+window <= len(target); {
 		best := e.resume(target, i, offset)
 		if best.n < settled && anchor != offset {
@@ -119,7 +122,8 @@ func (e *Encoder) search(target []byte) []match {
 		}
 		if best.n < settled {
 			m := e.lookup(target, i)
-			if m.end() > i+best.n+minResume && (m.n >= certain || m.n >= leastJump && misses < lostAfter) {
+			likely := open.mayEndAt(i, m.from) || misses >= patience && misses < lostAfter
+			if m.end() > i+best.n+minResume && (m.n >= certain || m.n >= minJump && likely) {
 				best = m
 			}
 		}
@@ -141,11 +145,11 @@ func (e *Encoder) search(target []byte) []match {
 			anchor = offset
 		}
 		if max(jump, -jump) > nearJump {
-			inStep = 0
+			inStep, open.jumps = 0, open.jumps+1
 		}
 		inStep += best.n
 		if inStep >= certain {
-			misses, widenAt = 0, firstLook
+			misses, widenAt, open = 0, firstLook, gap{at: best.end(), from: best.from + best.n}
 		}
 		i = best.end()
 	}
