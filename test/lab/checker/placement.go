@@ -95,14 +95,31 @@ func (j *judge) checkPlaced(quiet *Event) {
 	}
 }
 
+// checkSurplus allows a site that is no keeper its own recent snapshots of each job. One that no backup has confirmed may be of any job.
 func (j *judge) checkSurplus(listing *Event, rules []Rule) {
-	own := map[dataset]int{}
+	type job struct {
+		dataset
+		name string
+	}
+	ofDataset, ofJob := map[dataset]int{}, map[job]int{}
 	for _, id := range listing.Listed {
 		s := j.snapshots[id]
-		if keeps, recent := share(rules, listing.Site, s.Host); !keeps {
-			own[s.dataset()]++
-			j.expect(Placed, s.Origin == listing.Site && own[s.dataset()] <= recent, listing, "%s still lists %s of %s, which it does not keep", listing.Site, s.ID, s.Host)
+		keeps, recent := share(rules, listing.Site, s.Host)
+		if keeps {
+			continue
 		}
+		jobs := map[string]bool{"": true}
+		for _, b := range j.backups[s.dataset()] {
+			jobs[b.Target] = true
+		}
+		ofDataset[s.dataset()]++
+		allowed := s.Origin == listing.Site && ofDataset[s.dataset()] <= recent*len(jobs)
+		if s.backup != nil {
+			own := job{s.dataset(), s.backup.Target}
+			ofJob[own]++
+			allowed = allowed && ofJob[own] <= recent
+		}
+		j.expect(Placed, allowed, listing, "%s still lists %s of %s, which it does not keep", listing.Site, s.ID, s.Host)
 	}
 }
 

@@ -31,6 +31,13 @@ func TestPlacedAndEnough(t *testing.T) {
 			s.at(label).Effect = SiteWiped
 		}
 	}
+	// keepOld makes site a list "old" in the end, and gives some backups to a second job.
+	keepOld := func(s *story, second ...string) {
+		s.relist("old", "a")
+		for _, label := range second {
+			s.at("backup " + label).Target = "second"
+		}
+	}
 	for name, c := range map[string]struct {
 		spoil func(*story)
 		want  Promise
@@ -38,6 +45,8 @@ func TestPlacedAndEnough(t *testing.T) {
 		"nothing is wrong":             {func(*story) {}, ""},
 		"a keeper lacks it":            {func(s *story) { s.unlist("old", "c") }, Placed},
 		"surplus stays":                {func(s *story) { s.relist("old", "a") }, Placed},
+		"each job has a recent one":    {func(s *story) { keepOld(s, "old") }, ""},
+		"one of two jobs has surplus":  {func(s *story) { keepOld(s, "old", "new") }, Placed},
 		"a site shows another rule":    {func(s *story) { s.at("rules c").Rules = nil }, Placed},
 		"a lone copy is dropped":       {func(s *story) { s.unlist("old", "alone") }, Enough},
 		"it is dropped everywhere":     {func(s *story) { vanish(s) }, Enough},

@@ -65,8 +65,8 @@ func (w *workload) readDisk(ctx context.Context, rng *rand.Rand, e checker.Event
 	defer w.history.End(&e)
 	size, failure := blocks.Open(conn)
 	conns := []net.Conn{conn}
-	if w.sometimes(rng, "forget", 2) && failure == nil {
-		w.writing.RLock()
+	// It must not wait for a quiet time to end: that waits for surplus copies to go, and a served one stays.
+	if w.sometimes(rng, "forget", 2) && failure == nil && w.writing.TryRLock() {
 		w.mark(ctx, checker.Forget, pick(rng, w.sites), e.ID)
 		w.writing.RUnlock()
 		var later net.Conn
