@@ -32,6 +32,7 @@ Rule B is built, since it mends seven histories for each that it breaks even in 
 - **In a log of their own.** A merge can run beside the site's writes, so it can't take numbers from the site's log: a later write would claim to have seen it. The log's name is a hash of the two sides, so two sites that merge the same seals make the same tree. A site of release 0.5 merges without the rule, and then switches to the seal that has these writes. So this needs no format.
 - **As new versions.** My first try gave a copy an ID that derived from its original's, so that copies made by different merges would be one version. The seeded model of the real code refuted that at seeds 240 and 506: a copy that a client had deleted came back under the same ID. Each copy now has its own ID.
 - **Only if the two objects differ.** Otherwise two copies of one object would count as a key that both sides wrote. Equal indexes also name the same objects, so nothing needs to return.
+- **Only for puts.** A lock also gives a version a new life, and at first [that counted as a write of the key](bugs/mixed-sites-bring-objects-back.md).
 - **Not in a shared bucket,** whose merges nobody is told of, and never a lock of restic.
 
 ## What it costs, and what is left

@@ -67,9 +67,9 @@ func (w *world) recordCopies(x *site, merged tree.State) {
 // hasWon reports whether a merge makes a side's object current under a key that the other side wrote without knowing of it.
 func (w *world) hasWon(side, other *snapshot, merged set[int]) bool {
 	shown, outranked := w.expected(merged)
-	isNews := func(v bucket.Version, to *snapshot) bool {
-		return slices.ContainsFunc(w.livesOf(merged), func(l *life) bool {
-			return l.ID == v.ID && !slices.ContainsFunc(slices.Collect(maps.Keys(to.ops)), func(n int) bool { return slices.Contains(w.ops[n].began, l) })
+	isNewPut := func(v bucket.Version, to *snapshot) bool {
+		return !w.bytesOf(to.State)[v.ID] && slices.ContainsFunc(w.livesOf(merged), func(l *life) bool {
+			return l.ID == v.ID && l.kind == bucket.WholeLock && !slices.ContainsFunc(slices.Collect(maps.Keys(to.ops)), func(n int) bool { return slices.Contains(w.ops[n].began, l) })
 		})
 	}
 	has := func(all []bucket.Version, v bucket.Version) bool {
@@ -78,7 +78,7 @@ func (w *world) hasWon(side, other *snapshot, merged set[int]) bool {
 	theirs := w.nodes.Versions(other.State)
 	for key, winner := range currentVersions(shown) {
 		loser, both := currentVersions(theirs)[key]
-		if both && winner.ETag != loser.ETag && !winner.DeleteMarker && !loser.DeleteMarker && !has(theirs, winner) && isNews(winner, other) && (has(outranked, loser) || isNews(loser, side)) {
+		if both && winner.ETag != loser.ETag && !winner.DeleteMarker && !loser.DeleteMarker && !has(theirs, winner) && isNewPut(winner, other) && (has(outranked, loser) || isNewPut(loser, side)) {
 			return true
 		}
 	}

@@ -105,7 +105,7 @@ func (m *merger) trees(ctx context.Context, ours, theirs State) (State, error) {
 		}
 	}
 	before := f.versions
-	if f.versions, err = m.versions(ctx, before, other.versions, m.cursors(f.removed, other.removed)); err != nil {
+	if f.versions, err = m.versions(ctx, before, other.versions, [2]manifest.Entry{f.removed, other.removed}); err != nil {
 		return State{}, err
 	}
 	if m.restic && !m.clash {
@@ -208,10 +208,11 @@ func (m *merger) removed(ctx context.Context, ours, theirs manifest.Entry) (mani
 	return out.finish(ctx)
 }
 
-func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry, removed cursors) (manifest.Entry, error) {
+func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry, removed [2]manifest.Entry) (manifest.Entry, error) {
 	out := &editor{nodes: m.nodes, dir: ours, count: m.totals.count}
 	around := manifest.NewCursor(m.nodes, &ours)
-	var differing []pair // of one key
+	forDeletes, forWinners := m.cursors(removed[0], removed[1]), m.cursors(removed[0], removed[1]) // A cursor can't go back.
+	var differing []pair                                                                           // of one key
 	settle := func() error {
 		if len(differing) == 0 {
 			return nil
@@ -220,7 +221,10 @@ func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry, remo
 		if differing = nil; err != nil {
 			return err
 		}
-		if err := m.noteLostDelete(ctx, removed, all); err != nil {
+		if err := m.noteLostDelete(ctx, forDeletes, all); err != nil {
+			return err
+		}
+		if err := m.noteWinner(ctx, forWinners, all); err != nil {
 			return err
 		}
 		return m.key(ctx, out, all)
@@ -296,32 +300,21 @@ func shown(v *version) bool { return v != nil && !v.hidden() }
 
 // key merges the versions of one key, which come newest first.
 func (m *merger) key(ctx context.Context, out *editor, pairs []pair) error {
-	var current pair // as the sides have the version that the merge makes current
+	var hasCurrent bool
 	var hadCurrent [2]bool
 	for p, v := range m.survivors(pairs) {
 		for side, was := range p {
 			if !shown(was) {
 				continue
 			}
-			dropped, replaced := !shown(v), current.either() != nil && !hadCurrent[side]
+			dropped, replaced := !shown(v), hasCurrent && !hadCurrent[side]
 			m.clash = m.clash || !was.DeleteMarker && (dropped || replaced)
-			if replaced && current[side] == nil && m.beats(1-side, current[1-side], was, v) {
-				m.won[1-side] = true
-			}
 			hadCurrent[side] = true
 		}
-		if current.either() == nil && shown(v) {
-			current = p
-		}
+		hasCurrent = hasCurrent || shown(v)
 		if err := out.replace(ctx, p[0], v); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// beats reports whether a side's object was written apart from the other side's current one, and has other bytes.
-// left is what the merge leaves of the loser. It can be outranked without being news, since a side's writes may arrive in steps.
-func (m *merger) beats(side int, winner, loser, left *version) bool {
-	return isObject(winner) && isObject(left) && winner.ETag != loser.ETag && m.isNews(side, winner) && (left.Outranked || m.isNews(1-side, loser))
 }
