@@ -270,7 +270,7 @@ Each step is a chain of calls or entries, and each link waits for a core. Bulk w
 - **A rebuild replays 300 to 1,100 records a second, and then fetches 60 to 150 snapshots a second.** Fetching has no peak in its profile. On these cores two minutes are enough for about 5,000 snapshots, and the drill makes over 12,000.
   A late rebuild gets no more time while it has trash to fetch, and it nearly always has. Fetching the trash first would pass that rule, but would put forgotten snapshots ahead of kept ones, so I did not.
 - **`gc` and `check` first passed their minute after 19 minutes,** at over 10,000 snapshots, if the site was not being rebuilt. No step of `gc` was stuck. `check` was not traced.
-- **`seals.Bucket.Saved` took 13% of two sites' processor time, all on their leaders,** while the third was rebuilt. It reads every restore point of a bucket at each change until it finds one that all members list. That is not fixed, and is the next thing to try.
+- **`seals.Bucket.Saved` took 13% of two sites' processor time, all on their leaders,** while the third was rebuilt. It reads every restore point of a bucket at each change until it finds one that all members list. It now reads [only the newest 32](recent-points.md).
 - No drain or new node was late in these runs.
 
 My first guess was that marking is slow for its reads of manifests. In the profiles it was waiting, and a walk's own work was under 3%.

@@ -48,7 +48,11 @@ func look(r kv.Reader, c *catalog.Catalog, id bucket.ID) *view {
 	}
 	v.points = func(yield func(*seals.Seal) bool) {
 		for e := range c.Snapshots.Dataset(r, id.Owner, record.PointsDataset(id.Name)) {
-			if p := v.seal(&e); p != nil && !e.Expired() && !yield(p) {
+			p := v.seal(&e)
+			if p == nil {
+				continue
+			}
+			if p.Expired = e.Expired(); !yield(p) {
 				return
 			}
 		}

@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
+// recentPoints is how many of a bucket's newest restore points Saved reads. A member that is away or being rebuilt lacks
+// thousands, and each change of the bucket would read them all. Emptying waits until that member lists a recent one.
+const recentPoints = 32
+
 // UntilPoint returns how long the site should wait before it makes its head a restore point, or false if it needs none.
-// points are the bucket's unexpired restore points, newest first. A wrong clock can only make a point early, or a few periods late.
+// points are the bucket's restore points, newest first. A wrong clock can only make a point early, or a few periods late.
 func (b *Bucket) UntilPoint(points iter.Seq[*Seal], now time.Time, period time.Duration) (time.Duration, bool) {
 	if b.Head == nil || !b.Head.isAt(b.Site) || !slices.Contains(b.Members, b.Site) {
 		return 0, false
@@ -16,7 +20,7 @@ func (b *Bucket) UntilPoint(points iter.Seq[*Seal], now time.Time, period time.D
 	head := b.Head.State
 	since, needed := head.Info().Created, head.Totals.Objects+head.Totals.Removed > 0
 	for p := range points {
-		if len(p.Sites) > 0 {
+		if !p.Expired && len(p.Sites) > 0 {
 			// A point of a later state serves for this one, unless this one has been emptied since.
 			later := p.State.Covers(head) && !head.Covers(p.State)
 			since, needed = p.Time, p.State.Root != head.Root && !later
@@ -31,7 +35,7 @@ func (b *Bucket) UntilPoint(points iter.Seq[*Seal], now time.Time, period time.D
 	return max(left, 0), needed
 }
 
-// Saved returns the restore point for which this site should call tree.Empty on its head, or nil: the newest that every member lists.
+// Saved returns the restore point for which this site should call tree.Empty on its head, or nil: the newest of the recentPoints that every member lists.
 // A member that lacked it could switch to the emptied tree, and show a removal without having what was removed.
 // A point that was made apart from the head lacks this site's latest writes, however new it is. So it is chosen only if there is no other.
 //
@@ -40,8 +44,12 @@ func (b *Bucket) Saved(points iter.Seq[*Seal]) (saved *Seal) {
 	if b.Head == nil || b.Head.State.Totals.Removed == 0 || !b.tends(b.Head) {
 		return nil
 	}
+	read := 0
 	for p := range points {
-		if slices.ContainsFunc(b.Members, func(site string) bool { return !p.isAt(site) }) {
+		if read++; read > recentPoints {
+			break
+		}
+		if p.Expired || slices.ContainsFunc(b.Members, func(site string) bool { return !p.isAt(site) }) {
 			continue
 		}
 		if head := b.Head.State; head.Covers(p.State) || p.State.Covers(head) {
