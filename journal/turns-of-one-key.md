@@ -20,7 +20,7 @@ Only the last was built.
 The leader gives the turn with the position, so a write with none ahead makes no further call. The turn ends as the leader begins to decide the write, and the next write is sent while that one is committed.
 
 A request that fails before it is decided gives its turn up. Otherwise a refused `If-None-Match` would delay its client's next write by a second.
-A turn lapses after a second, together with all of its node's for that key. So a paused node costs the key one second, however many writers it has.
+A turn lapses after a second without a word from its node, together with all of its node's for that key. So a paused node costs the key one second, however many writers it has.
 
 Buckets without versions have no turns, since an overtaken write counts as the earlier one there.
 
@@ -37,4 +37,17 @@ Buckets without versions have no turns, since an overtaken write counts as the e
 So one key takes about a quarter fewer writes from 32 writers, and a third of what it took without the rule for late requests.
 With 24 writers at a load of 140, about 2% of the tries were refused, with nodes paused or not. The slowest writes took longer than a turn lasts.
 
-A write that needs more than a second after its turn has begun, such as a large copy, is still overtaken on a key that others keep writing. So is one key of a request that deletes many, which takes no turn.
+## Slow writes
+
+At first a turn lapsed a second after it began. So a write that needed longer, such as a large copy, was refused at every try on a key that others kept writing. The timer could not tell a slow write from a paused node.
+
+| Option | Verdict |
+|---|---|
+| A longer turn | A paused node would hold the key up for as long |
+| The slow write takes its position once its work is done | If its client's hanging up was lost, it would undo that client's next write |
+| **The node tells the leader four times a second that the write is still under way** | Chosen. A write of under a quarter of a second sends nothing more |
+
+The price is that the key's other writers wait for the slow one. They give up after 30 s, so a turn can be kept for only 20 s. That counts from the write's arrival, so the waits for several slow writes don't add up.
+
+On virtual time, a write of 10 s beside three writers that never pause is now confirmed, and none of theirs is refused (`TestASlowWriteIsNotRefusedWhileOthersKeepWritingItsKey`).
+A write that needs over 20 s is still overtaken. So is one key of a request that deletes many, which takes no turn.

@@ -82,7 +82,7 @@ func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Chang
 		orders[i] = o
 	}
 	if a.position.waits {
-		if err := s.callTurn(ctx, id, a.position, false); err != nil {
+		if err := s.callTurn(ctx, id, a.position, turnRequest{}); err != nil {
 			return nil, content.Explain(err)
 		}
 	}

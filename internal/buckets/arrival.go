@@ -94,13 +94,9 @@ func (s *Store) Expect(ctx context.Context, id bucket.ID, key string) (_ context
 	ctx = s.unlessStranded(ctx)
 	a.ask = sync.OnceFunc(func() {
 		go func() {
-			defer close(a.answered)
-			if a.position, a.err = s.arrive(id, key); a.position.Queued != 0 {
-				context.AfterFunc(ctx, func() {
-					if !a.decided.Load() {
-						_ = s.callTurn(s.life, id, a.position, true) // Otherwise the turn lapses.
-					}
-				})
+			a.position, a.err = s.arrive(id, key)
+			if close(a.answered); a.position.Queued != 0 {
+				s.keepTurn(ctx, id, a)
 			}
 		}()
 	})

@@ -10,8 +10,14 @@ import (
 // The limits that tests must pass.
 const ManySeals, StepBytes, SealAwaited, SealSlowly, ExpireEvery = 20, 1 << 20, sealAwaited, 40 * time.Second, expireEvery
 
-// LongestTurn is how long the writes of a key wait for the one before them.
-const LongestTurn = longestTurn
+// The writes of a key wait for one before them for TurnSilence if its node is silent, and else for LongestTurn.
+const TurnSilence, LongestTurn = turnSilence, longestTurn
+
+// KeepsTurn reports whether a request to the leader says that a write is still under way.
+func KeepsTurn(body any) bool {
+	req, ok := body.(*turnRequest)
+	return ok && req.Keep
+}
 
 // LowerLimits must be called before Run.
 func (s *Store) LowerLimits() {

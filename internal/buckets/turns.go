@@ -10,21 +10,26 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // In a bucket with versions, a write that has been overtaken is refused. So the writes of one key take turns there, in the order of
 // their arrival. This only spares clients those refusals: late.go judges every write, whether or not it has kept its turn.
 
-// longestTurn is how long the writes of a key wait for the one before them.
-const longestTurn = time.Second
+const (
+	// A turn lapses after turnSilence without a word from its node, which sends one every turnBeat while the write is under way.
+	turnSilence, turnBeat = time.Second, time.Second / 4
+	// longestTurn is for how long after its arrival a write can keep its turn so. The writes behind it must not run out of patience.
+	longestTurn = patience * 2 / 3
+)
 
 var askTurn = rpc.Method[turnRequest, rpc.Empty]{Path: "/buckets/turn", Allow: rpc.SiteNodes, MaxBytes: 1 << 12}
 
-// turnRequest waits for a call's turn, or gives that up.
+// turnRequest waits for a call's turn, unless it keeps that or gives it up.
 type turnRequest struct {
 	Queue        queue
 	Term, Number uint64
-	GiveUp       bool
+	Keep, GiveUp bool
 }
 
 // queue names the writes that take turns.
@@ -42,6 +47,7 @@ func hashOf(key string) keyHash { return keyHash(crc32.ChecksumIEEE([]byte(key))
 type turn struct {
 	number uint64
 	node   string
+	joined time.Time
 	// begun is closed when the call may go ahead. lapse is nil until then.
 	begun chan struct{}
 	lapse *time.Timer
@@ -60,7 +66,7 @@ func (ts *turns) join(q queue, number uint64, node string) (waits bool) {
 	if ts.queues == nil {
 		ts.queues = map[queue][]*turn{}
 	}
-	ts.queues[q] = append(ts.queues[q], &turn{number: number, node: node, begun: make(chan struct{})})
+	ts.queues[q] = append(ts.queues[q], &turn{number: number, node: node, joined: time.Now(), begun: make(chan struct{})})
 	ts.beginFirst(q)
 	return len(ts.queues[q]) > 1
 }
@@ -71,7 +77,16 @@ func (ts *turns) beginFirst(q queue) {
 		delete(ts.queues, q)
 	} else if first := ts.queues[q][0]; first.lapse == nil {
 		close(first.begun)
-		first.lapse = time.AfterFunc(longestTurn, func() { ts.endAll(q, func(t *turn) bool { return t.node == first.node }) })
+		first.lapse = time.AfterFunc(turnSilence, func() { ts.endAll(q, func(t *turn) bool { return t.node == first.node }) })
+	}
+}
+
+// keep puts off the lapse of a call's turn, if that has begun.
+func (ts *turns) keep(q queue, number uint64) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if all := ts.queues[q]; len(all) > 0 && all[0].number == number && time.Since(all[0].joined) < longestTurn {
+		all[0].lapse.Reset(turnSilence)
 	}
 }
 
@@ -130,6 +145,8 @@ func (s *Store) serveTurn(ctx context.Context, req *turnRequest) (*rpc.Empty, er
 	}
 	if req.GiveUp {
 		t.turns.end(req.Queue, req.Number)
+	} else if req.Keep {
+		t.turns.keep(req.Queue, req.Number)
 	} else if begun := t.turns.begun(req.Queue, req.Number); begun != nil {
 		select {
 		case <-begun:
@@ -141,10 +158,21 @@ func (s *Store) serveTurn(ctx context.Context, req *turnRequest) (*rpc.Empty, er
 	return &rpc.Empty{}, nil
 }
 
-// callTurn returns once a call may go ahead, or has given up its turn.
-func (s *Store) callTurn(ctx context.Context, id bucket.ID, at position, giveUp bool) error {
+// keepTurn keeps a request's turn until the leader has decided it. If ctx ends first, it gives the turn up. If either call fails, the turn lapses.
+func (s *Store) keepTurn(ctx context.Context, id bucket.ID, a *arrival) {
+	for wait.Sleep(ctx, turnBeat) && !a.decided.Load() {
+		_ = s.callTurn(ctx, id, a.position, turnRequest{Keep: true})
+	}
+	if !a.decided.Load() {
+		_ = s.callTurn(s.life, id, a.position, turnRequest{GiveUp: true})
+	}
+}
+
+// callTurn makes a request about the turn of a position.
+func (s *Store) callTurn(ctx context.Context, id bucket.ID, at position, req turnRequest) error {
+	req.Queue, req.Term, req.Number = queue{id, at.Queued}, at.Term, at.Number
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := consensus.CallLeader(ctx, s.Group, s.Client, askTurn, &turnRequest{queue{id, at.Queued}, at.Term, at.Number, giveUp})
+	_, err := consensus.CallLeader(ctx, s.Group, s.Client, askTurn, &req)
 	return err
 }

@@ -11,8 +11,10 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -69,24 +71,60 @@ func TestNoneOfManyWritersOfOneKeyIsRefused(t *testing.T) {
 	}
 }
 
+func TestASlowWriteIsNotRefusedWhileOthersKeepWritingItsKey(t *testing.T) {
+	for _, where := range []string{"leader", "follower"} {
+		virtual.Run(t, where, func(t *testing.T) {
+			s, _ := start(t, 1, bucket.Settings{Versioning: bucket.Enabled})
+			s.awaitFormat()
+			var others sync.WaitGroup
+			ctx, stop := context.WithCancel(t.Context())
+			for _, n := range s.Nodes {
+				others.Go(func() {
+					for wait.Sleep(ctx, buckets.TurnSilence/2) {
+						if err := s.arrivePut(s.Parts(n), "k", "quick").finish(); err != nil {
+							t.Errorf("a quick write got %v", err)
+						}
+					}
+				})
+			}
+			slow := s.arrivePut(map[string]*meshtest.Node{"leader": s.Lead(), "follower": s.Follower()}[where], "k", "slow")
+			time.Sleep(10 * buckets.TurnSilence)
+			if err := slow.finish(); err != nil {
+				t.Errorf("the slow write got %v", err)
+			}
+			stop()
+			others.Wait()
+			s.has("k", []byte("quick"))
+		})
+	}
+}
+
 func TestAWriteWaitsForOneTurnAtMostOfANodeThatStalls(t *testing.T) {
-	const moment = buckets.LongestTurn / 10
+	const moment = buckets.TurnSilence / 10
 	for name, c := range map[string]struct {
 		versioning  bucket.Versioning
 		key         string
 		ended       bool
+		silent      bool
 		least, most time.Duration
 		answer      error
 	}{
-		"they stall":                 {bucket.Enabled, "k", false, buckets.LongestTurn - 2*moment, buckets.LongestTurn + moment, s3err.Overloaded},
-		"they have failed":           {versioning: bucket.Enabled, key: "k", ended: true, most: moment},
-		"they are for another key":   {versioning: bucket.Enabled, key: "l", most: moment},
-		"the bucket has no versions": {key: "k", most: moment},
+		"their node is silent":           {bucket.Enabled, "k", false, true, buckets.TurnSilence - 2*moment, buckets.TurnSilence + moment, s3err.Overloaded},
+		"they hang, and their node runs": {bucket.Enabled, "k", false, false, buckets.LongestTurn - 2*moment, buckets.LongestTurn + buckets.TurnSilence, s3err.Overloaded},
+		"they have failed":               {versioning: bucket.Enabled, key: "k", ended: true, most: moment},
+		"they are for another key":       {versioning: bucket.Enabled, key: "l", most: moment},
+		"the bucket has no versions":     {key: "k", most: moment},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			s, _ := start(t, 1, bucket.Settings{Versioning: c.versioning})
 			s.awaitFormat()
 			s.putAtLeader("k", []byte("first"))
+			s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if c.silent && buckets.KeepsTurn(call.Body) {
+					return nil
+				}
+				return handle()
+			})
 			earlier, follower := make([]arrivedPut, 5), s.Follower()
 			for i := range earlier {
 				if earlier[i] = s.arrivePut(follower, c.key, "late"); c.ended {
