@@ -16,7 +16,7 @@ Bulk work waits outside the log, at the node that proposes it. Nothing is stored
 | Where the log is slower than that, an entry may take as long as the applier idled while the last was on its way, and a quarter of what others took. At most 100 ms | With one entry at a time, throughput would otherwise follow the log's latency |
 | A node has one under way | So the backlog's cost is bounded |
 | After any entry of 2 ms or more, bulk work rests for half as long | Every node applies every entry, so this shares the applier among all nodes' bulk work without a message |
-| It waits while any current node has had an entry waiting for 100 ms. Nodes say that in their probes | The slowest node sets the pace |
+| It waits while any current node is [behind in work](#twelve-nodes): 200 ms of costly entries wait at a follower, or 50 at the leader, or any entry has waited for 500. Nodes say that in their probes | The slowest node sets the pace |
 | It rests for at most 100 ms | Records of other sites must arrive at a busy site too |
 
 It carries batches of over 8 KB of records, condemnations, pardons, verdicts on packs, drops, swept garbage, bad shards, a policy's expiries, and releases.
@@ -81,8 +81,55 @@ It knew about 18,750 by itself. Steps 2 to 4 also have the [window of pending sn
 The target of 1.5x is missed here. The drops add 3 to 9 ms, where they added 33 to 37. That would be 1.2x for the real backup of 50 ms with which the target was set, but that was not run.
 Each run has only a few dozen backups. The paced side also has the other changes to collection of that hour.
 
+## Twelve nodes
+
+[On 48 machines](cheaper-records.md#two-benchmarks) a returning site knew 45,000 of 108,000 snapshots after 125 s. Bulk work was seen resting, other sites' requests for plans waited in a barrier, and uploads waited in `usage.(*book).keep`.
+The first reading was that one of twelve nodes is nearly always behind. The profiles show more: **the leader was behind in each of the three dumps.**
+
+| | Just after the heal | In the next dump | Minute 8 |
+|---|---|---|---|
+| Requests for plans that waited for the leader's applier | 15 | 33 | 47 |
+| Calls in `keep` | 72 | 83 | |
+| The leader's applier | In an entry | In an entry | In an entry, waiting for a lock of Pebble's cache |
+
+That applier used only 20 to 30% of a core. Its process used five or six of eight, with up to 0.9 in the garbage collector's assists, and the hypervisor stole up to 2.3. So it was probably starved and not idle, and a CPU profile can't tell which.
+`keep` is no wall by itself. It has one entry under way for all hosts, so an upload waits at most twice for the leader's queue.
+
+The rule had been that a node is behind once any entry has waited 100 ms, and that each part then rests for 100. Age says nothing of what resting would gain: a node that has just stood still, or has a queue of small entries, held bulk work back as much as one that is buried in it.
+A node now adds up what its waiting entries will cost, from its own recent times for each kind and size of entry. No message or entry has changed.
+
+**All figures below are from virtual time, and none of this has run on many machines.** They are from `TestTwelveNodesPaceBulkWorkByTheWorkThatWaits` and `TestBulkWorkDoesNotRestForSmallEntriesOrForOneLargeOne`, whose three nodes give the last three rows.
+
+| Bulk work's share of the slowest applier; longest write at that node, ms | By age | 1. By all work | 2. By costly work, less the entry under way | 3. A rest ends early | 4. Age counts from 500 ms |
+|---|---|---|---|---|---|
+| All well | 0.67; 7 | 0.67; 7 | 0.67; 7 | 0.67; 7 | 0.67; 7 |
+| The nodes stop in turn, for 150 ms | 0.31 | 0.56 | 0.56 | 0.56 | 0.56 |
+| For 250 ms | 0.27 | 0.52 | 0.54 | 0.54 | 0.54 |
+| For a second | 0.09 | 0.20 | 0.20 | 0.21 | 0.21 |
+| The leader is four times slower | 0.91; 326 | 0.78; 108 | 0.86; 139 | 0.90; 108 | 0.97; 108 |
+| A follower is | 0.91; 326 | 1.0; 326 | 1.0; 326 | 1.0; 326 | 1.0; 326 |
+| A follower is ten times slower | 1.0; 832 | 1.0; 520 | 1.0; 520 | 1.0; 520 | 1.0; 520 |
+| 60 ms of small entries always wait | 0.08 | 0.08 | 0.17 | 0.17 | 0.17 |
+| 150 ms of them | 0.10 | 0.10 | 0.10 | 0.10 | 0.16 |
+| Parts of 75 ms, as in a rebuild | 0.68 | 0.45 | 0.68 | 0.68 | 0.68 |
+
+With stops, the longest write is about one stop in every column. Step 1 is the commit "Call an applier behind by all the work that waits for it". It passed the tests that I had then, and would have slowed a rebuild by a third.
+Up to step 3, a quarter of the oldest entry's age counted as work. With the leader's lower limit, that brought the old rule back.
+
+Beside bulk work, at a leader that is four times slower, the longest upload fell from 410 ms to 124 (`TestUploadsPassBulkWorkAtASlowLeader`).
+
+**Plans.** A node whose own state lists the snapshot now serves its plan with no barrier. That state has the snapshot's packs, and every placement rule that came before it, which is what a fence promises. The node still catches up for any other snapshot, and before it calls a manifest node absent.
+With 400 ms of work at each applier, twelve plans took 366 ms before, and under 50 now. Dropping the barrier altogether let a stale node serve a later backup's manifest across a fence, which a test now shows.
+
+| Not built | Why |
+|---|---|
+| A rest that grows with the lag | A slow node's queue would settle at several times today's |
+| Several entries of `keep` under way | It saves at most one of two waits, and gives a starved applier more entries |
+| `keep` returns at the commit, before the entry is applied | Whether an entry counts is decided when it is applied. The book also reads its rows back from the state |
+
 ## What is left
 
+- **A leader whose applier is starved still sets a return's pace,** and no pacing can raise that. In the second profile the state's checksum took 16% of the site's CPU, the garbage collector 15%, index lookups 15% and the report's figures 7%. The checksum was due because the nodes had just been restarted.
 - **A returning site still reads the missed records before tonight's, and now more slowly.** At 0.4 ms each and two thirds of the applier, Halvard's 108,000 take 65 s at best, against a target of 30. That needs a cheaper record, or an exception to the causal order.
 - A healthy site's fresh record comes after all that it has taken of the returning site's backlog. A site that takes that backlog more slowly gets the fresh one that much later. The returning site could keep its links level, at the price of its own first off-site copies.
 - Some steps take 1,000 items whoever proposes them: starting trash periods, freeing, and trimming. One record of release 0.5 may also name 1,000 snapshots.

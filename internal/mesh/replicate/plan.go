@@ -45,7 +45,8 @@ type planner struct {
 
 // servePlan sends a page of the manifest nodes by which two trees differ, cut into segments of deltas against those they replace.
 func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planReply, error) {
-	if !r.Group.KeepsUp() || r.Group.CatchUp(ctx) != nil {
+	// A state that lists the snapshot has its packs, and every placement rule that came before it.
+	if !r.Group.KeepsUp() || !r.entryOf(req.Snapshot).Listed() && r.Group.CatchUp(ctx) != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "the node has not caught up with site %s", r.site)
 	}
 	if err := r.mayServe(ctx, req.Snapshot); err != nil {
@@ -81,7 +82,7 @@ func (p *planner) walk(ctx context.Context, base chunk.Name) error {
 	}
 	var data diffCutter
 	seen, begun := map[chunk.Name]bool{}, false
-	err := manifest.Diff(ctx, p.Store.Lenient.Nodes(), base, p.req.Root, func(item manifest.Item) error {
+	err := manifest.Diff(ctx, p.Store.Current.Nodes(), base, p.req.Root, func(item manifest.Item) error {
 		switch {
 		case item.Absent:
 			p.reportMiss(ctx, p.req.Snapshot)
@@ -171,7 +172,7 @@ func (r *Replicator) smallBody(ctx context.Context, w want) ([]byte, error) {
 
 // readNodes returns all of the named manifest nodes, or an error.
 func (r *Replicator) readNodes(ctx context.Context, names []chunk.Name) ([]chunk.Chunk, error) {
-	found, err := r.Store.Lenient.Nodes().Get(ctx, names)
+	found, err := r.Store.Current.Nodes().Get(ctx, names)
 	if err != nil {
 		return nil, err
 	}
@@ -192,9 +193,14 @@ func (r *Replicator) errIncomplete() error {
 // reportMiss has a snapshot audited that another site asked for in vain, if this site lists it.
 // The other site may be reading old records, and ask for one that is long gone.
 func (r *Replicator) reportMiss(ctx context.Context, id record.ID) {
-	var e catalog.Entry
-	r.Group.Look(func(state kv.Reader) { e, _ = r.Catalog.Snapshots.Lookup(state, id) })
-	if e.Listed() {
+	if e := r.entryOf(id); e.Listed() {
 		_ = r.Store.Table.ReportMiss(ctx, e.Snapshot.Root) // The next request would miss it again.
 	}
+}
+
+// entryOf returns what this node's state has of a snapshot, which is empty if it is unknown.
+func (r *Replicator) entryOf(id record.ID) *catalog.Entry {
+	var e catalog.Entry
+	r.Group.Look(func(state kv.Reader) { e, _ = r.Catalog.Snapshots.Lookup(state, id) })
+	return &e
 }

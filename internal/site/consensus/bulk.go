@@ -21,11 +21,11 @@ import (
 //   - It also waits while the applier of any current node is behind, so the slowest node sets the pace.
 //   - It never waits over longestRest for those two, so a busy site slows it but can't stop it.
 const (
-	partCost     = 8 * time.Millisecond
+	partCost = 8 * time.Millisecond
+	// An entry is costly from that time on.
+	costly       = partCost / 4
 	mostPartCost = 100 * time.Millisecond
 	longestRest  = 100 * time.Millisecond
-	// An applier is behind from when a committed entry has waited behindAfter for it, until none has waited over a tick.
-	behindAfter = 100 * time.Millisecond
 )
 
 // Bulk is one kind of work that comes in bursts, and whose entries can be made smaller. Each kind is a package's variable.
@@ -100,6 +100,7 @@ type bulkLane struct {
 	busy atomic.Int64
 	// restEnds, unless nil, is when the applier has had its rest.
 	restEnds atomic.Pointer[time.Time]
+	costs    entryCosts
 
 	mu     sync.Mutex
 	recent map[*Bulk]recentParts
@@ -107,7 +108,7 @@ type bulkLane struct {
 
 // note takes the time that an entry has just taken to apply. Only the applier calls it.
 func (l *bulkLane) note(took time.Duration) {
-	if l.busy.Add(int64(took)); took >= partCost/4 {
+	if l.busy.Add(int64(took)); took >= costly {
 		l.restEnds.Store(new(time.Now().Add(min(l.rest()+took/2, longestRest))))
 	}
 }
@@ -131,11 +132,7 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	case <-ctx.Done():
 		return outcome{}, gaveUp(ctx.Err())
 	}
-	pause := g.bulk.rest() - g.bulk.way
-	if g.anyBehind() {
-		pause = longestRest
-	}
-	if pause > 0 && !wait.Sleep(ctx, pause) {
+	if !g.restBulk(ctx) {
 		return outcome{}, gaveUp(ctx.Err())
 	}
 	began, before := time.Now(), g.bulk.busy.Load()
@@ -148,24 +145,16 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	return o, err
 }
 
-// anyBehind reports whether the applier of a current node is behind. One that lags is given no work, so nobody waits for it.
-func (g *Group) anyBehind() bool {
-	if r := g.replica(); r != nil && r.behind.Load() {
-		return true
+// restBulk waits until the applier has had its rest and no node is behind, or for longestRest. It returns false if ctx ends first.
+func (g *Group) restBulk(ctx context.Context) bool {
+	ends := time.Now().Add(longestRest)
+	if pause := g.bulk.rest() - g.bulk.way; pause > 0 && !wait.Sleep(ctx, pause) {
+		return false
 	}
-	return slices.ContainsFunc(g.membership().Members, func(m Member) bool {
-		h, answers := g.peers.at(m.Addr)
-		return answers && h.Stage.Behind && g.IsCurrent(m)
-	})
-}
-
-// noteBacklog works out whether this node's applier is behind, and has the other nodes told if that has changed.
-func (r *replica) noteBacklog() {
-	limit := behindAfter
-	if r.behind.Load() {
-		limit = tick
+	for time.Now().Before(ends) && g.anyBehind() {
+		if !wait.Sleep(ctx, min(partCost, time.Until(ends))) {
+			return false
+		}
 	}
-	if behind := r.applies.waited() > limit; r.behind.Swap(behind) != behind {
-		r.g.role.fire()
-	}
+	return true
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -172,4 +174,132 @@ func TestPartsCoverTheItemsInOrderAndStopAtAnError(t *testing.T) {
 			t.Errorf("got %d items in parts of up to %d, and %v", len(got), largest, err)
 		}
 	})
+}
+
+// unevenSite has twelve nodes, whose appliers are slow or stop now and then, as those of busy machines do.
+type unevenSite struct {
+	*consensustest.Site
+	// slowness is how many times choreCost an item takes each node.
+	slowness [12]atomic.Int64
+	// stopsEnd has the Unix nanoseconds until which each node's applier stands still.
+	stopsEnd [12]atomic.Int64
+}
+
+func startUneven(t *testing.T) *unevenSite {
+	t.Helper()
+	s := new(unevenSite)
+	o := options(t, len(s.slowness))
+	o.Configure = func(i int, cfg *consensus.Config) {
+		s.slowness[i].Store(1)
+		cfg.Commands = []consensus.AnyCommand{put, consensus.Change("test.chore", func(_ kv.Tx, items *[]int) error {
+			time.Sleep(max(time.Until(time.Unix(0, s.stopsEnd[i].Load())), 0) + choreCost*time.Duration(s.slowness[i].Load())*time.Duration(len(*items)))
+			return nil
+		})}
+	}
+	s.Site = consensustest.Start(t, o)
+	return s
+}
+
+// stopInTurn stops one node's applier after another for that long, so that one always stands still.
+func (s *unevenSite) stopInTurn(ctx context.Context, stop time.Duration) {
+	for i := 0; ctx.Err() == nil; i = (i + 1) % len(s.stopsEnd) {
+		s.stopsEnd[i].Store(time.Now().Add(stop).UnixNano())
+		time.Sleep(stop)
+	}
+}
+
+// Every upload and commit of a site waits for its leader's applier, and a twelfth of them for that of another node.
+func TestTwelveNodesPaceBulkWorkByTheWorkThatWaits(t *testing.T) {
+	t.Parallel()
+	const items, ms = 10_000, time.Millisecond
+	for _, c := range []struct {
+		name                     string
+		slowLeader, slowFollower int64
+		stop                     time.Duration
+		// leastShare is of the slowest applier's time. The others are the longest writes.
+		leastShare           float64
+		atLeader, atFollower time.Duration
+	}{
+		{"all well", 1, 1, 0, 0.6, 20 * ms, 20 * ms},
+		{"stops of 150 ms", 1, 1, 150 * ms, 0.5, 200 * ms, 200 * ms},
+		{"stops of 250 ms", 1, 1, 250 * ms, 0.45, 300 * ms, 300 * ms},
+		{"stops of a second", 1, 1, time.Second, 0.1, 1100 * ms, 1100 * ms},
+		{"a slow leader", 4, 1, 0, 0.6, 200 * ms, 20 * ms},
+		{"a slow follower", 1, 4, 0, 0.6, 20 * ms, 400 * ms},
+		{"a very slow follower", 1, 10, 0, 0.6, 20 * ms, 1000 * ms},
+	} {
+		virtual.Run(t, c.name, func(t *testing.T) {
+			s := startUneven(t)
+			leader := s.Leader()
+			proposer, follower := s.Nodes[(leader.Index+1)%12], s.Nodes[(leader.Index+2)%12]
+			s.slowness[leader.Index].Store(c.slowLeader)
+			s.slowness[follower.Index].Store(c.slowFollower)
+			ctx, done := context.WithCancel(t.Context())
+			var others sync.WaitGroup
+			if c.stop > 0 {
+				others.Go(func() { s.stopInTurn(ctx, c.stop) })
+			}
+			var worst [2]time.Duration
+			for i, n := range []*consensustest.Node{leader, follower} {
+				others.Go(func() {
+					for wait.Sleep(ctx, 17*ms) {
+						asked := time.Now()
+						if _, err := put.Propose(t.Context(), n.Group, &pair{"k", "v"}); err != nil || n.Group.Blocked() != "" {
+							t.Errorf("a write at %s: %v, %s", n.Name, err, n.Group.Blocked())
+						}
+						worst[i] = max(worst[i], time.Since(asked))
+					}
+				})
+			}
+			began := time.Now()
+			err := doChores(ctx, proposer, items)
+			share := float64(items*choreCost) * float64(max(c.slowLeader, c.slowFollower)) / float64(time.Since(began))
+			done()
+			others.Wait()
+			t.Logf("share %.2f, longest write %v at the leader and %v at a follower", share, worst[0], worst[1])
+			if err != nil || share < c.leastShare || worst[0] > c.atLeader || worst[1] > c.atFollower {
+				t.Errorf("want no error, a share of %.2f, and at most %v and %v; the error is %v", c.leastShare, c.atLeader, c.atFollower, err)
+			}
+		})
+	}
+}
+
+// Resting would not shorten those queues.
+func TestBulkWorkDoesNotRestForSmallEntriesOrForOneLargeOne(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name       string
+		writers    int
+		kind       *consensus.Bulk
+		leastShare float64
+	}{
+		{"60 ms of small entries", 40, chores, 0.14},
+		{"150 ms of small entries", 100, chores, 0.14},
+		{"parts of 75 ms", 0, &consensus.Bulk{Least: 250, Most: 250}, 0.6},
+	} {
+		virtual.Run(t, c.name, func(t *testing.T) {
+			s, _ := startWithChores(t)
+			const items = 5000
+			n := s.Leader()
+			ctx, done := context.WithCancel(t.Context())
+			defer done()
+			for range c.writers {
+				n.Go(func(context.Context) {
+					for ctx.Err() == nil {
+						_, _ = chore(nil).Propose(ctx, n.Group, new(make([]int, 5)))
+					}
+				})
+			}
+			began := time.Now()
+			check(t, consensus.InParts(ctx, n.Group, c.kind, make([]int, items), func(ctx context.Context, part []int) error {
+				_, err := chore(nil).Propose(ctx, n.Group, &part)
+				return err
+			}))
+			share := float64(items*choreCost) / float64(time.Since(began))
+			t.Logf("share %.2f", share)
+			if share < c.leastShare {
+				t.Errorf("bulk work got under %.2f of the applier's time", c.leastShare)
+			}
+		})
+	}
 }

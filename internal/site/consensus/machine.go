@@ -145,6 +145,7 @@ func (m *machine) applyOrHalt(outcomes []outcome, before *head, entry *pb.Entry)
 	o := m.applyEntry(before, entry)
 	o.took = time.Since(began)
 	m.bulk.note(o.took)
+	m.bulk.costs.note(entry, o.took)
 	return append(outcomes, o)
 }
 

@@ -70,9 +70,10 @@ type replica struct {
 // diskQueue holds Raft's requests to one of the disk's goroutines. Raft's limits
 // on entries in flight bound it.
 type diskQueue struct {
-	waiting []*pb.Message
-	wake    chan struct{}
-	// since is when the first of waiting came, and takenSince the same for those that the goroutine has. Either may be zero.
+	// taken are those that the goroutine has.
+	waiting, taken []*pb.Message
+	wake           chan struct{}
+	// since is when the first of waiting came, and takenSince the same for taken. Either may be zero.
 	since, takenSince time.Time
 }
 
@@ -303,10 +304,13 @@ func (r *replica) drain(q *diskQueue, work func([]*pb.Message)) {
 		case <-q.wake:
 		}
 		var requests []*pb.Message
-		r.do(func() { requests, q.waiting, q.takenSince, q.since = q.waiting, nil, q.since, time.Time{} })
+		r.do(func() {
+			requests = q.waiting
+			q.waiting, q.taken, q.takenSince, q.since = nil, requests, q.since, time.Time{}
+		})
 		work(requests)
 		r.mu.Lock()
-		q.takenSince = time.Time{}
+		q.taken, q.takenSince = nil, time.Time{}
 		r.mu.Unlock()
 	}
 }
