@@ -169,7 +169,7 @@ func playCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 	flags.BoolVar(&o.lost, "lost", false, "with --machine, play only its hosts, since its node is lost")
 	flags.BoolVar(&o.gc, "gc", false, "run gc each day and wait for it, beside the site's own schedule")
 	flags.BoolVar(&o.overlap, "overlap", false, "run gc from the start of each night that follows an expiry, and end the day when it has ended")
-	flags.BoolVar(&o.check, "check", false, "run check at the end of the last day")
+	flags.BoolVar(&o.check, "check", false, "demand a healthy site after the fill, and run check at the end of the last day")
 	flags.DurationVar(&o.night, "night", 0, "the time over which the backups of a night begin")
 	flags.BoolVar(&o.json, "json", false, "report each night as a line of JSON")
 	if err := flags.Parse(args); err != nil {

@@ -105,6 +105,9 @@ func (o *operator) spendDay(ctx context.Context) error {
 	if err == nil && o.collected != nil {
 		err = <-o.collected
 	}
+	if err == nil && o.check && night == o.Fill {
+		err = o.checkHistory(ctx)
+	}
 	if err == nil && o.check && night == o.until {
 		err = o.timed("check", func() error { return o.run(ctx, 0, "check") })
 	}
@@ -115,6 +118,21 @@ func (o *operator) spendDay(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	return o.post(ctx, topicOf(night, "evening"), night)
+}
+
+// checkHistory demands that the site comes to have no problem, and has found no bad shard.
+// It waits, since a note that was posted while a node restarted lacks a shard until it is repaired.
+func (o *operator) checkHistory(ctx context.Context) error {
+	status, err := o.awaitHealth(ctx, 0)
+	if err != nil {
+		return err
+	}
+	for _, n := range status.Nodes {
+		if n.BadShards > 0 {
+			return fmt.Errorf("%s has found %d bad shards", n.Name, n.BadShards)
+		}
+	}
+	return nil
 }
 
 // awaitCopies waits until the second site lists the night's snapshots. It has heard of them all once it lists the notes that follow them.

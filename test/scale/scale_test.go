@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +15,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/miniature"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/test/harness"
 )
 
@@ -21,10 +25,14 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// play runs commands on one kit, and returns their reports.
-func play(t *testing.T, lines ...string) (reports []*report) {
+// play runs commands on a new kit, and returns their reports.
+func play(t *testing.T, lines ...string) []*report {
 	t.Helper()
-	kit := t.TempDir()
+	return playOn(t, t.TempDir(), lines...)
+}
+
+func playOn(t *testing.T, kit string, lines ...string) (reports []*report) {
+	t.Helper()
 	var out bytes.Buffer
 	for _, line := range lines {
 		if err := command(t.Context(), &out, append(strings.Fields(line), "--kit", kit)...); err != nil {
@@ -91,11 +99,10 @@ func TestFilledLife(t *testing.T) {
 
 // TestAgedLife plays nights beside collections, on a history that was written offline. Seven nodes have a third parity shard.
 func TestAgedLife(t *testing.T) {
-	disk := " --disk " + t.TempDir()
-	reports := play(t,
-		"init --machines 7 --hosts 12 --own 4000 --shared 500 --change 200 --keep 5 --fill 5 --still 4-5 --wear 0.5",
-		"age"+disk,
-		"play --json --day 1s --until 7 --overlap --check"+disk)
+	kit, disk := t.TempDir(), " --disk "+t.TempDir()
+	playOn(t, kit, "init --machines 7 --hosts 12 --own 4000 --shared 500 --change 200 --keep 5 --fill 5 --still 4-5 --wear 0.5", "age"+disk)
+	needsNoRepair(t, kit, 7)
+	reports := playOn(t, kit, "play --json --day 1s --until 7 --overlap --check"+disk)
 	if len(reports) != 3 || reports[0].Night != 5 {
 		t.Fatalf("want nights 5 to 7, got %v", reports)
 	}
@@ -105,6 +112,36 @@ func TestAgedLife(t *testing.T) {
 	}
 	if int64(last.Stored) < last.Live || float64(last.Stored)/float64(last.Live) > 1.3 {
 		t.Errorf("the wear should have been collected:\n%v%v", aged, last)
+	}
+}
+
+// needsNoRepair demands that each stopped node's table gives every pack all of its shards, on nodes of their own.
+// No node has run since, so repair can't have hidden a gap.
+func needsNoRepair(t *testing.T, kit string, nodes int) {
+	t.Helper()
+	dirs, err := filepath.Glob(filepath.Join(kit, "work", "*", "data", "consensus"))
+	if err != nil || len(dirs) != nodes {
+		t.Fatalf("the nodes' states are %v: %v", dirs, err)
+	}
+	for _, dir := range dirs {
+		state, err := consensus.OpenOffline(dir)
+		harness.Check(t, err)
+		packs, members := 0, consensus.MembersOf(state.State())
+		for p := range packtable.After(state.State(), 0) {
+			holders := 0
+			for _, m := range members {
+				if slices.ContainsFunc(p.Shards, func(s packtable.Shard) bool { return s.Node == m.ID && !s.Bad }) {
+					holders++
+				}
+			}
+			if packs++; holders != p.Code().Width() {
+				t.Errorf("%s: pack %d is on %d nodes, want %d", dir, p.Number, holders, p.Code().Width())
+			}
+		}
+		if packs == 0 {
+			t.Errorf("%s has no packs", dir)
+		}
+		harness.Check(t, state.Close())
 	}
 }
 
