@@ -113,6 +113,15 @@ func BenchmarkFleet(b *testing.B) {
 			req.After = page.Next
 		}
 	})
+	run("policy apply that keeps all", func() {
+		_, err := api.SetPolicy.Call(b.Context(), admin, node.Addr, &api.SetPolicyRequest{Policy: api.Policy{Name: "p", Hosts: []string{"*"}, Keep: map[api.Period]int{api.Last: *nights}}})
+		check(err)
+		for req, more := new(api.PlanRequest), true; more; more = req.After != [2]string{} {
+			page, err := api.ApplyPolicies.Call(b.Context(), admin, node.Addr, req)
+			check(err)
+			req.After = page.Next
+		}
+	})
 	for name, page := range map[string]string{
 		"overview": "/", "last page of hosts": "/hosts?page=120", "search": "/hosts?q=host-119", "history": "/dataset?host=host-06000&name=default",
 	} {

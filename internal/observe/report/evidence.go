@@ -3,9 +3,9 @@ package report
 import (
 	"cmp"
 	"context"
-	"iter"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +22,7 @@ import (
 const (
 	// grace is how long after its usual time a backup is missed.
 	grace = api.DefaultLateAfter - day
-	// evidenceReaders is how many datasets are read at a time.
+	// evidenceReaders is how many parts of the catalog are read at a time.
 	evidenceReaders = 4
 )
 
@@ -49,24 +49,24 @@ func (s *Service) evidence(ctx context.Context, req *api.EvidenceRequest) (*api.
 	slices.SortFunc(resp.Datasets, func(a, b api.DatasetEvidence) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset))
 	})
-	from, reading := hosts.Time.Add(-req.Since), new(errgroup.Group)
-	reading.SetLimit(evidenceReaders)
+	from := hosts.Time.Add(-req.Since)
+	kept := keptTimes(ctx, from, s.Group.Look)
 	for i := 0; i < len(resp.Datasets) && ctx.Err() == nil; i++ {
 		row := &resp.Datasets[i]
+		if row.Dataset == "" {
+			continue
+		}
 		p := period{from: from, to: hosts.Time, lastDue: hosts.Time.Add(-grace), every: nightsApart(expected.of(row.Host, row.Dataset), book.Job(row.Host, row.Dataset))}
 		if date, is := retired[row.Host]; is && date.Before(p.lastDue) {
 			p.lastDue = date
 		}
-		reading.Go(func() error {
-			if row.Dataset != "" {
-				s.Group.Look(func(r kv.Reader) {
-					row.Due, row.Met = p.count(s.backupTimes(r, catalog.DatasetName{Host: row.Host, Dataset: row.Dataset}, from))
-				})
-			}
-			return nil
-		})
+		name := catalog.DatasetName{Host: row.Host, Dataset: row.Dataset}
+		times := kept[name].all()
+		// The freed hours are read last, so that they have each snapshot that was freed before keptTimes came to it.
+		s.Group.Look(func(r kv.Reader) { times = slices.AppendSeq(times, catalog.FreedHours(r, name)) })
+		row.Due, row.Met = p.count(times)
 	}
-	return resp, cmp.Or(reading.Wait(), ctx.Err())
+	return resp, ctx.Err()
 }
 
 // nightsApart returns after how many nights without a backup a dataset has missed one, or zero if none is expected.
@@ -80,20 +80,48 @@ func nightsApart(e api.Expectation, job *api.CentralJob) int {
 	return max(1, int(e.Within/day))
 }
 
-// backupTimes returns when a dataset was backed up, in no order: since a date, and at least once before that if it ever was.
-func (s *Service) backupTimes(r kv.Reader, name catalog.DatasetName, from time.Time) []time.Time {
-	times := slices.Collect(catalog.FreedHours(r, name))
-	for _, list := range []iter.Seq[catalog.Entry]{s.Catalog.Snapshots.Dataset(r, name.Host, name.Dataset), s.Catalog.Snapshots.Imports(r, name)} {
-		older := 0
-		for e := range list {
-			if times = append(times, e.Snapshot.Time); e.Snapshot.Time.Before(from) {
-				if older++; older == 2 { // One may have been dated by a wrong clock.
-					break
-				}
-			}
-		}
+// backupTimes are the times of a dataset's snapshots since some date, in no order, and the last one before that date, or zero.
+type backupTimes struct {
+	since  []time.Time
+	before time.Time
+}
+
+func (b backupTimes) all() []time.Time {
+	if b.before.IsZero() {
+		return b.since
 	}
-	return times
+	return append(b.since, b.before)
+}
+
+// keptTimes returns the times of the snapshots that the site has not freed. It reads the whole catalog once, unless ctx ends.
+func keptTimes(ctx context.Context, from time.Time, look func(func(kv.Reader))) map[catalog.DatasetName]backupTimes {
+	var mu sync.Mutex
+	kept := map[catalog.DatasetName]backupTimes{}
+	note := func(name catalog.DatasetName, t time.Time) {
+		mu.Lock()
+		defer mu.Unlock()
+		b := kept[name]
+		if !t.Before(from) {
+			b.since = append(b.since, t)
+		} else if t.After(b.before) {
+			b.before = t
+		}
+		kept[name] = b
+	}
+	var reading errgroup.Group
+	reading.SetLimit(evidenceReaders)
+	for first := 0; first <= math.MaxUint8 && ctx.Err() == nil; first++ {
+		reading.Go(func() error {
+			look(func(r kv.Reader) {
+				for name, t := range catalog.Times(r, byte(first)) {
+					note(name, t)
+				}
+			})
+			return nil
+		})
+	}
+	_ = reading.Wait() // No reader fails.
+	return kept
 }
 
 // period is the time for which a dataset's nights are counted.

@@ -1,9 +1,46 @@
 package report
 
 import (
+	"maps"
+	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
+
+// The 2,000 snapshots of one host are spread over all parts of the catalog.
+func TestKeptTimesAreThoseOfThePeriodAndTheLastBefore(t *testing.T) {
+	s, from := newSite(t, "a"), morning.Add(-2000*time.Hour)
+	want := map[string][]time.Time{"hourly": {from.Add(-time.Hour)}, "stopped": {morning.Add(-100 * day)}, "new": {morning}}
+	for hours := 2002; hours >= 0; hours-- {
+		if s.commit("hourly", time.Duration(hours)*time.Hour, record.Snapshot{}); hours <= 2000 {
+			want["hourly"] = append(want["hourly"], morning.Add(-time.Duration(hours)*time.Hour))
+		}
+	}
+	for _, age := range []time.Duration{102 * day, 100 * day, 9000 * day, 101 * day} { // One was dated by a wrong clock.
+		s.commit("stopped", age, record.Snapshot{})
+	}
+	s.commit("new", 0, record.Snapshot{})
+	var looking sync.Mutex
+	kept := keptTimes(t.Context(), from, func(read func(kv.Reader)) {
+		looking.Lock()
+		defer looking.Unlock()
+		read(s.tx)
+	})
+	if len(kept) != len(want) {
+		t.Errorf("the datasets are %v", slices.Collect(maps.Keys(kept)))
+	}
+	for host, times := range want {
+		got := kept[catalog.DatasetName{Host: host, Dataset: "default"}].all()
+		if slices.SortFunc(got, time.Time.Compare); !slices.EqualFunc(got, times, time.Time.Equal) {
+			t.Errorf("%s has %d times, which differ from the %d that it should have", host, len(got), len(times))
+		}
+	}
+}
 
 func TestNightsAreCountedAroundADatasetsUsualTime(t *testing.T) {
 	for name, c := range map[string]struct {

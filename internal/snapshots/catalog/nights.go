@@ -43,3 +43,15 @@ func FreedHours(r kv.Reader, name DatasetName) iter.Seq[time.Time] {
 		}
 	}
 }
+
+// Times yields the dataset and the time of each snapshot, in any state, whose ID begins with a byte.
+// It reads the rows in the order in which they are stored, which costs a fraction of reading them by dataset.
+func Times(r kv.Reader, first byte) iter.Seq2[DatasetName, time.Time] {
+	return func(yield func(DatasetName, time.Time) bool) {
+		for k, v := range append(table.Snapshots.Key(), first).All(r) {
+			if s := &decodeStored(table.LastID(k), v).snapshot; !yield(DatasetName{s.Host, s.Dataset}, s.Time) {
+				return
+			}
+		}
+	}
+}
