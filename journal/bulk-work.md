@@ -121,6 +121,9 @@ Beside bulk work, at a leader that is four times slower, the longest upload fell
 **Plans.** A node whose own state lists the snapshot now serves its plan with no barrier. That state has the snapshot's packs, and every placement rule that came before it, which is what a fence promises. The node still catches up for any other snapshot, and before it calls a manifest node absent.
 With 400 ms of work at each applier, twelve plans took 366 ms before, and under 50 now. Dropping the barrier altogether let a stale node serve a later backup's manifest across a fence, which a test now shows.
 
+**This was taken back once,** in bca683bc, since only a part of the tests had run on it. The commits 6d0ba187 to d3e1edb4 have its steps. It returned unchanged after a reading by a model that wrote none of it, the rolling upgrade, the tests of collection and expiry, and fifteen seeds of the simulation.
+That reading asked whether a stale node can now expire or free something. It can't: a plan is only read, and the asking site checks each manifest node against its name. The one thing that a plan may write is a miss, and the node catches up before that.
+
 | Not built | Why |
 |---|---|
 | A rest that grows with the lag | A slow node's queue would settle at several times today's |
@@ -135,8 +138,3 @@ With 400 ms of work at each applier, twelve plans took 366 ms before, and under 
 - Some steps take 1,000 items whoever proposes them: starting trash periods, freeing, and trimming. One record of release 0.5 may also name 1,000 snapshots.
 - A collection took up to three times as long, so its drops are more often overtaken by a new pending snapshot. The parts that were dropped stay dropped.
 - The first entry of a leader's first expiry counts as a change of the policies, so the other parts of that page are judged again before their release.
-
-## Twelve nodes
-
-On [49 machines](four-sites-apart.md#the-walls-worst-first), a returning site's bulk work rested whenever any node was behind. The commits 6d0ba187 to d3e1edb4 pace it by the work that waits at a node, and serve a listed snapshot's plan without waiting for the applier. The last has their measurements.
-On virtual time, bulk work's share rose from 0.3 to 0.55. They were taken back in bca683bc, because only a part of the tests had run on them, and no real mesh.

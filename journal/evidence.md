@@ -26,4 +26,13 @@ Holding each new snapshot as it arrives would reuse the held life. But removing 
 
 ## Figures
 
-`BenchmarkFleet -nights 55` has 660,000 snapshots. On a badly overloaded machine, `report --all` took 0.21 s, `usage` 0.04 s, and `report --since 30d` 25 s, as the mean of two runs. The last loads the 360,000 snapshots of the period, so the bit at each commit, which was rejected above, would be far faster to read. That is the next step if anyone waits for this report.
+`BenchmarkFleet -nights 55` has 660,000 snapshots. On a badly overloaded machine, `report --all` took 0.21 s, `usage` 0.04 s, and `report --since 30d` 25 s, as the mean of two runs. The last loaded the period's 360,000 snapshots dataset by dataset. Their rows are in the order of their IDs, so each was a read at a random place, and so was its verdict, which the report does not need.
+
+It now reads all rows once, in their stored order. These are three alternating runs on one catalog, with about one core's worth of three busy ones. Both ways gave each dataset the same counts.
+
+| Seconds | By dataset | In the stored order |
+|---|---|---|
+| `--since 30d` | 13.4, 10.9, 12.2 | 3.3, 2.9, 3.5 |
+| `--since 1d` | 1.4, 1.6, 2.0 | 3.1, 3.0, 3.3 |
+
+So a short period got dearer. Auditors ask for long ones, and I kept one way for all. The 3 s are processor time, which four readers share, and half of it decodes fields that the report does not need. The bit at each commit would still be far faster to read.
