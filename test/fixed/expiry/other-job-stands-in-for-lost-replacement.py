@@ -28,11 +28,12 @@ with cluster(sites=1, trash="168h") as c:
     c.must(0, "policy", "apply")
     assert older not in c.listed(0), "the policy expires the older dump"
     c.kill_site(0, sig=signal.SIGTERM)
+    # Nodes put the dump's packs in different orders and volumes. Four fifths of each copy rot, so that some part rots in all three.
     for file, size in after.items():
         if (grown := size - before.get(file, 0)) > 500_000:
             with open(file, "r+b") as out:
-                out.seek(size - 2 * grown // 3)
-                out.write(os.urandom(grown // 8))
+                out.seek(size - 9 * grown // 10)
+                out.write(os.urandom(8 * grown // 10))
     c.start_site(0)
     until("the site has a leader", lambda: c.status(0).get("leader"))
     until("the newer dump is found lost", lambda: c.call(0, "check", "--read-data") and c.status(0).get("snapshots", {}).get("lost"), 60)
