@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/rpc/rpctest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 var which = rpc.Method[rpc.Empty, int]{Path: "/which", Allow: rpc.Hosts}
@@ -27,9 +28,24 @@ type node struct {
 	behaviour atomic.Pointer[func() error]
 }
 
+// start serves a site in memory, for a test on virtual time.
 func start(t *testing.T, behaviour func() error) (*client.Site, []*node) {
-	t.Parallel()
-	mesh := rpctest.NewMesh(t)
+	site, nodes := startIn(t, rpctest.NewMemoryMesh(t), behaviour)
+	endsInTime(t)
+	return site, nodes
+}
+
+// endsInTime fails a test that has waited out a limit of an hour, which tests set where the client must not wait.
+func endsInTime(t *testing.T) {
+	began := time.Now()
+	t.Cleanup(func() {
+		if took := time.Since(began); took > time.Minute {
+			t.Errorf("the test took %v", took)
+		}
+	})
+}
+
+func startIn(t *testing.T, mesh *rpctest.Mesh, behaviour func() error) (*client.Site, []*node) {
 	var nodes []*node
 	var addrs []string
 	for i, name := range []string{"s-1", "s-2", "s-3"} {
@@ -66,7 +82,7 @@ func fine() error { return nil }
 
 func TestDeadAndPausedNodesAreAvoided(t *testing.T) {
 	for live := range 3 {
-		t.Run("", func(t *testing.T) {
+		virtual.Run(t, "", func(t *testing.T) {
 			site, nodes := start(t, fine)
 			nodes[(live+1)%3].Stop()
 			paused := nodes[(live+2)%3]
@@ -85,38 +101,44 @@ func TestDeadAndPausedNodesAreAvoided(t *testing.T) {
 }
 
 func TestSlowCallOutlastsPatience(t *testing.T) {
-	site, _ := start(t, func() error { time.Sleep(time.Second); return nil })
-	site.Timing.Patience, site.Timing.FirstContact, site.Timing.Stall = time.Millisecond, time.Millisecond, time.Hour
-	if _, err := client.Call(t.Context(), site, which, nil); err != nil {
-		t.Error(err)
-	}
+	virtual.Test(t, func(t *testing.T) {
+		site, _ := start(t, func() error { time.Sleep(time.Second); return nil })
+		site.Timing.Patience, site.Timing.FirstContact, site.Timing.Stall = time.Millisecond, time.Millisecond, time.Hour
+		if _, err := client.Call(t.Context(), site, which, nil); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestElectionAndBusySiteAreWaitedOut(t *testing.T) {
-	var calls atomic.Int32
-	site, _ := start(t, func() error {
-		if n := calls.Add(1); n < 8 {
-			return rpc.Errorf([]rpc.Code{rpc.Busy, rpc.Unavailable, rpc.Unavailable}[n%3], "not now")
+	virtual.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		site, _ := start(t, func() error {
+			if n := calls.Add(1); n < 8 {
+				return rpc.Errorf([]rpc.Code{rpc.Busy, rpc.Unavailable, rpc.Unavailable}[n%3], "not now")
+			}
+			return nil
+		})
+		if _, err := client.Call(t.Context(), site, which, nil); err != nil {
+			t.Error(err)
 		}
-		return nil
 	})
-	if _, err := client.Call(t.Context(), site, which, nil); err != nil {
-		t.Error(err)
-	}
 }
 
 func TestASiteWithTooManyNodesDownIsLeftWithoutTheUsualPatience(t *testing.T) {
-	site, _ := start(t, func() error { return rpc.Errorf(rpc.NodesDown, "3 of its 6 nodes are down") })
-	site.Timing.Outage, site.Timing.Patience, site.Timing.FirstContact = time.Millisecond, time.Hour, time.Hour
-	if _, err := client.Call(t.Context(), site, which, nil); !errors.Is(err, client.ErrUnreachable) || !strings.Contains(err.Error(), "3 of its 6") {
-		t.Error(err)
-	}
+	virtual.Test(t, func(t *testing.T) {
+		site, _ := start(t, func() error { return rpc.Errorf(rpc.NodesDown, "3 of its 6 nodes are down") })
+		site.Timing.Outage, site.Timing.Patience, site.Timing.FirstContact = time.Millisecond, time.Hour, time.Hour
+		if _, err := client.Call(t.Context(), site, which, nil); !errors.Is(err, client.ErrUnreachable) || !strings.Contains(err.Error(), "3 of its 6") {
+			t.Error(err)
+		}
+	})
 }
 
 func TestAnOldMachinesRefusalDoesNotEndTheWaitForTheOthers(t *testing.T) {
 	retired := func() error { return rpc.Errorf(rpc.Retired, "these are the old machines") }
 	for _, code := range []rpc.Code{rpc.Busy, rpc.Unavailable} {
-		t.Run(string(code), func(t *testing.T) {
+		virtual.Run(t, string(code), func(t *testing.T) {
 			site, nodes := start(t, retired)
 			site.Timing = site.Timing.LastResort()
 			nodes[1].Stop()
@@ -132,7 +154,7 @@ func TestAnOldMachinesRefusalDoesNotEndTheWaitForTheOthers(t *testing.T) {
 			}
 		})
 	}
-	t.Run("a retired site is left once each node has said so or is gone", func(t *testing.T) {
+	virtual.Run(t, "a retired site is left once each node has said so or is gone", func(t *testing.T) {
 		site, nodes := start(t, retired)
 		site.Timing.Outage, site.Timing.Patience = time.Hour, time.Hour
 		nodes[1].Stop()
@@ -143,12 +165,14 @@ func TestAnOldMachinesRefusalDoesNotEndTheWaitForTheOthers(t *testing.T) {
 }
 
 func TestRefusalIsFinal(t *testing.T) {
-	var calls atomic.Int32
-	site, _ := start(t, func() error { calls.Add(1); return rpc.Errorf(rpc.Denied, "no") })
-	site.Timing.Stall = time.Hour
-	if _, err := client.Call(t.Context(), site, which, nil); rpc.CodeOf(err) != rpc.Denied || calls.Load() != 1 {
-		t.Errorf("%v after %d calls", err, calls.Load())
-	}
+	virtual.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		site, _ := start(t, func() error { calls.Add(1); return rpc.Errorf(rpc.Denied, "no") })
+		site.Timing.Stall = time.Hour
+		if _, err := client.Call(t.Context(), site, which, nil); rpc.CodeOf(err) != rpc.Denied || calls.Load() != 1 {
+			t.Errorf("%v after %d calls", err, calls.Load())
+		}
+	})
 }
 
 func TestUnreachable(t *testing.T) {
@@ -157,7 +181,7 @@ func TestUnreachable(t *testing.T) {
 		"paused":    func(s *client.Site, n *node) { n.paused.Store(true); s.Timing.Patience = 300 * time.Millisecond },
 		"no quorum": func(s *client.Site, _ *node) { s.Timing.Patience = 300 * time.Millisecond },
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			site, nodes := start(t, func() error { return rpc.Errorf(rpc.Unavailable, "no leader") })
 			for _, n := range nodes {
 				fail(site, n)
@@ -171,96 +195,107 @@ func TestUnreachable(t *testing.T) {
 }
 
 func TestASiteThatCannotServeIsLeftEarly(t *testing.T) {
-	var calls atomic.Int32
-	site, nodes := start(t, func() error {
-		if calls.Add(1) == 1 {
-			return nil
+	virtual.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		site, nodes := start(t, func() error {
+			if calls.Add(1) == 1 {
+				return nil
+			}
+			return rpc.Errorf(rpc.Unavailable, "not now")
+		})
+		site.Timing.Patience = time.Hour
+		if _, err := client.Call(t.Context(), site, which, nil); err != nil {
+			t.Fatal(err)
 		}
-		return rpc.Errorf(rpc.Unavailable, "not now")
+		nodes[0].Stop()
+		nodes[1].paused.Store(true)
+		nodes[2].unready.Store(true)
+		if _, err := client.Call(t.Context(), site, which, nil); !errors.Is(err, client.ErrUnreachable) || errors.Is(err, client.ErrCrowded) || !strings.Contains(err.Error(), "it says why") {
+			t.Error(err)
+		}
 	})
-	site.Timing.Patience = time.Hour
-	if _, err := client.Call(t.Context(), site, which, nil); err != nil {
-		t.Fatal(err)
-	}
-	nodes[0].Stop()
-	nodes[1].paused.Store(true)
-	nodes[2].unready.Store(true)
-	if _, err := client.Call(t.Context(), site, which, nil); !errors.Is(err, client.ErrUnreachable) || errors.Is(err, client.ErrCrowded) || !strings.Contains(err.Error(), "it says why") {
-		t.Error(err)
-	}
 }
 
 func TestASiteThatSaysWhyIsNotCalledOverloaded(t *testing.T) {
-	site, nodes := start(t, func() error { return rpc.Errorf(rpc.Unavailable, "not now") })
-	for _, n := range nodes {
-		n.unready.Store(true)
-	}
-	if _, err := client.Call(t.Context(), site, which, nil); err == nil || !strings.HasSuffix(err.Error(), "it says why") {
-		t.Error(err)
-	}
+	virtual.Test(t, func(t *testing.T) {
+		site, nodes := start(t, func() error { return rpc.Errorf(rpc.Unavailable, "not now") })
+		for _, n := range nodes {
+			n.unready.Store(true)
+		}
+		if _, err := client.Call(t.Context(), site, which, nil); err == nil || !strings.HasSuffix(err.Error(), "it says why") {
+			t.Error(err)
+		}
+	})
 }
 
 func TestOneUnreadyNodeIsNoOutage(t *testing.T) {
-	var serving atomic.Bool
-	site, nodes := start(t, func() error {
-		if !serving.Load() {
-			return rpc.Errorf(rpc.Unavailable, "not now")
+	virtual.Test(t, func(t *testing.T) {
+		var serving atomic.Bool
+		site, nodes := start(t, func() error {
+			if !serving.Load() {
+				return rpc.Errorf(rpc.Unavailable, "not now")
+			}
+			return nil
+		})
+		site.Timing.Outage = time.Second
+		time.AfterFunc(2*time.Second, func() { serving.Store(true) })
+		nodes[0].unready.Store(true)
+		if _, err := client.Call(t.Context(), site, which, nil); err != nil {
+			t.Error(err)
 		}
-		return nil
 	})
-	site.Timing.Outage = time.Second
-	time.AfterFunc(2*time.Second, func() { serving.Store(true) })
-	nodes[0].unready.Store(true)
-	if _, err := client.Call(t.Context(), site, which, nil); err != nil {
-		t.Error(err)
-	}
 }
 
 func TestAReadThatEndsBeforeItsPinOpensLeavesNone(t *testing.T) {
-	site, nodes := start(t, fine)
-	site.Timing.Stall = time.Hour
-	ctx, finish := context.WithCancel(t.Context())
-	defer finish()
-	var open atomic.Int32
-	for _, n := range nodes {
-		api.Renew.Handle(n.Mux, func(context.Context, *api.RenewRequest) (*api.RenewResponse, error) {
-			open.Add(1)
-			finish()
-			time.Sleep(50 * time.Millisecond)
-			return &api.RenewResponse{}, nil
-		})
-		api.End.Handle(n.Mux, func(context.Context, *api.EndRequest) (*rpc.Empty, error) {
-			open.Add(-1)
-			return nil, nil
-		})
-	}
-	if release, err := site.Pin(ctx, record.ID{1}); err == nil {
-		release()
-	}
-	if open.Load() != 0 {
-		t.Errorf("%d pins are left open", open.Load())
-	}
+	virtual.Test(t, func(t *testing.T) {
+		site, nodes := start(t, fine)
+		site.Timing.Stall = time.Hour
+		ctx, finish := context.WithCancel(t.Context())
+		defer finish()
+		var open atomic.Int32
+		for _, n := range nodes {
+			api.Renew.Handle(n.Mux, func(context.Context, *api.RenewRequest) (*api.RenewResponse, error) {
+				open.Add(1)
+				finish()
+				time.Sleep(50 * time.Millisecond)
+				return &api.RenewResponse{}, nil
+			})
+			api.End.Handle(n.Mux, func(context.Context, *api.EndRequest) (*rpc.Empty, error) {
+				open.Add(-1)
+				return nil, nil
+			})
+		}
+		if release, err := site.Pin(ctx, record.ID{1}); err == nil {
+			release()
+		}
+		if open.Load() != 0 {
+			t.Errorf("%d pins are left open", open.Load())
+		}
+	})
 }
 
 func TestConcurrentCallsSpreadOverNodes(t *testing.T) {
-	var arrived, done sync.WaitGroup
-	arrived.Add(6)
-	site, nodes := start(t, func() error { arrived.Done(); arrived.Wait(); return nil })
-	site.Timing.Stall = time.Hour
-	for range 6 {
-		done.Go(func() { _, _ = client.Call(t.Context(), site, which, nil) })
-	}
-	done.Wait()
-	for i, n := range nodes {
-		if n.calls.Load() != 2 {
-			t.Errorf("node %d got %d calls", i, n.calls.Load())
+	virtual.Test(t, func(t *testing.T) {
+		var arrived, done sync.WaitGroup
+		arrived.Add(6)
+		site, nodes := start(t, func() error { arrived.Done(); arrived.Wait(); return nil })
+		site.Timing.Stall = time.Hour
+		for range 6 {
+			done.Go(func() { _, _ = client.Call(t.Context(), site, which, nil) })
 		}
-	}
+		done.Wait()
+		for i, n := range nodes {
+			if n.calls.Load() != 2 {
+				t.Errorf("node %d got %d calls", i, n.calls.Load())
+			}
+		}
+	})
 }
 
 // awaitingSites returns a maker of sites that answer Await.
 func awaitingSites(t *testing.T) func(string, func() (*api.AwaitResponse, error)) *client.Site {
-	mesh := rpctest.NewMesh(t)
+	mesh := rpctest.NewMemoryMesh(t)
+	endsInTime(t)
 	return func(name string, await func() (*api.AwaitResponse, error)) *client.Site {
 		server := mesh.Serve(name, name+"-1")
 		api.Await.Handle(server.Mux, func(context.Context, *api.AwaitRequest) (*api.AwaitResponse, error) { return await() })
@@ -269,35 +304,38 @@ func awaitingSites(t *testing.T) func(string, func() (*api.AwaitResponse, error)
 }
 
 func TestAWaitDoesNotCountOnASiteThatHasLostTheSnapshot(t *testing.T) {
-	t.Parallel()
-	site := awaitingSites(t)
-	lacks := func() (*api.AwaitResponse, error) { return nil, rpc.Errorf(rpc.NotFound, "it is not listed") }
-	wiped := site("a", lacks)
-	if listed, err := wiped.Await(t.Context(), &api.SnapshotInfo{ID: [32]byte{1}}, 2, site("c", lacks)); !errors.Is(err, client.ErrSnapshotGone) {
-		t.Errorf("with no copy left, the wait ends with %v, %v", listed, err)
-	}
+	virtual.Test(t, func(t *testing.T) {
+		site := awaitingSites(t)
+		lacks := func() (*api.AwaitResponse, error) { return nil, rpc.Errorf(rpc.NotFound, "it is not listed") }
+		wiped := site("a", lacks)
+		if listed, err := wiped.Await(t.Context(), &api.SnapshotInfo{ID: [32]byte{1}}, 2, site("c", lacks)); !errors.Is(err, client.ErrSnapshotGone) {
+			t.Errorf("with no copy left, the wait ends with %v, %v", listed, err)
+		}
 
-	var asked atomic.Int32
-	other := site("b", func() (*api.AwaitResponse, error) {
-		return &api.AwaitResponse{Done: true, Sites: []string{"a", "b", "c"}[:min(1+asked.Add(1), 3)]}, nil
+		var asked atomic.Int32
+		other := site("b", func() (*api.AwaitResponse, error) {
+			return &api.AwaitResponse{Done: true, Sites: []string{"a", "b", "c"}[:min(1+asked.Add(1), 3)]}, nil
+		})
+		if listed, err := wiped.Await(t.Context(), &api.SnapshotInfo{ID: [32]byte{1}}, 2, other); err != nil || strings.Join(listed, " ") != "b c" {
+			t.Errorf("with a copy elsewhere, the wait ends with %v, %v", listed, err)
+		}
 	})
-	if listed, err := wiped.Await(t.Context(), &api.SnapshotInfo{ID: [32]byte{1}}, 2, other); err != nil || strings.Join(listed, " ") != "b c" {
-		t.Errorf("with a copy elsewhere, the wait ends with %v, %v", listed, err)
-	}
 }
 
 func TestAWaitForOtherSitesOutlastsItsOwn(t *testing.T) {
-	site := awaitingSites(t)
-	var asked atomic.Int32
-	away := site("a", func() (*api.AwaitResponse, error) { return nil, rpc.Errorf(rpc.Unavailable, "it is stopping") })
-	other := site("b", func() (*api.AwaitResponse, error) {
-		if asked.Add(1) == 1 {
-			return nil, rpc.Errorf(rpc.NotFound, "it has not arrived")
+	virtual.Test(t, func(t *testing.T) {
+		site := awaitingSites(t)
+		var asked atomic.Int32
+		away := site("a", func() (*api.AwaitResponse, error) { return nil, rpc.Errorf(rpc.Unavailable, "it is stopping") })
+		other := site("b", func() (*api.AwaitResponse, error) {
+			if asked.Add(1) == 1 {
+				return nil, rpc.Errorf(rpc.NotFound, "it has not arrived")
+			}
+			return &api.AwaitResponse{Done: true, Sites: []string{"a", "b"}}, nil
+		})
+		away.Timing.Patience, other.Timing.Patience = 0, 0
+		if listed, err := away.Await(t.Context(), &api.SnapshotInfo{ID: [32]byte{1}}, 2, other); err != nil || len(listed) != 2 {
+			t.Errorf("the wait ends with %v, %v", listed, err)
 		}
-		return &api.AwaitResponse{Done: true, Sites: []string{"a", "b"}}, nil
 	})
-	away.Timing.Patience, other.Timing.Patience = 0, 0
-	if listed, err := away.Await(t.Context(), &api.SnapshotInfo{ID: [32]byte{1}}, 2, other); err != nil || len(listed) != 2 {
-		t.Errorf("the wait ends with %v, %v", listed, err)
-	}
 }

@@ -34,7 +34,8 @@ func blackHole(t *testing.T) string {
 }
 
 func TestASiteThatTakesNoConnectionIsLeftOnceAnotherDoes(t *testing.T) {
-	alive, _ := start(t, fine)
+	t.Parallel()
+	alive, _ := startIn(t, rpctest.NewMesh(t), fine)
 	mesh := rpctest.NewMesh(t)
 	dead := client.New("d", mesh.Client(mesh.Host("h"), rpc.Options{Site: "d"}), []string{blackHole(t)})
 	dead.Timing.FirstContact, dead.Timing.Patience, dead.Fallbacks = time.Hour, time.Hour, []*client.Site{alive}
