@@ -97,23 +97,26 @@ func TestDenseEditsAreFollowedAcrossInsertionsAndDeletions(t *testing.T) {
 	}
 }
 
-func TestPhrasesFromElsewhereAreNotFollowed(t *testing.T) {
+func TestPhrasesFromElsewhereAreFollowedOnlyAmongScatteredBases(t *testing.T) {
 	const rows, row, phrase = 1000, 1000, 80
 	base := sample.Noise(1, rows*row)
 	target := slices.Clone(base)
 	for i := range rows {
 		copy(target[i*row+row/2:], base[(i+rows/2)%rows*row&^(farStride-1):][:phrase])
 	}
-	var e Encoder
-	e.Reset(basesOf(base))
-	jumps := 0
-	e.Add(target, func(at, from, _ int) {
-		if at != from {
-			jumps++
+	for _, scattered := range []bool{false, true} {
+		var e Encoder
+		e.Reset(basesOf(base))
+		e.Scattered = scattered
+		jumps := 0
+		e.Add(target, func(at, from, _ int) {
+			if at != from {
+				jumps++
+			}
+		})
+		if !scattered && jumps > rows/10 || scattered && jumps < rows/2 {
+			t.Errorf("scattered is %t, and %d of %d phrases were followed", scattered, jumps, rows)
 		}
-	})
-	if jumps > rows/10 {
-		t.Errorf("%d of %d phrases were followed", jumps, rows)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 const (
 	// minResume is the shortest copy worth a step when it needs no jump, and minJump when it does.
 	minResume, minJump = 6, 24
+	// minScatteredJump takes the place of minJump among scattered bases, which have many more phrases in common with anything.
+	minScatteredJump = 64
 	// settled is the length from which a copy is taken without looking for a better one.
 	settled = 64
 	// Matches are more than common phrases once they have covered certain bytes with jumps of at most nearJump.
@@ -34,6 +36,9 @@ const (
 // Most of a target lies in step with its bases, and is found by comparing the two. Only where that
 // fails are the bytes around the expected place indexed. A sparse index of all the rest finds what has moved.
 type Encoder struct {
+	// Scattered says that the bases are from many places, each for a small part of the targets. Reset clears it.
+	Scattered bool
+
 	bases     *Bases
 	near, far table
 	// indexed says which strips have been entered in near.
@@ -60,7 +65,7 @@ type Mark struct{ steps, literals, cursor int }
 
 // Reset starts an empty patch against bases, which must be under 4 GiB and have no skipped part.
 func (e *Encoder) Reset(bases *Bases) {
-	e.bases, e.cursor = bases, 0
+	e.bases, e.cursor, e.Scattered = bases, 0, false
 	e.patch = Patch{e.patch.Steps[:0], e.patch.Literals[:0]}
 	size := bases.Size()
 	e.indexed = append(e.indexed[:0], make([]bool, size/strip+1)...)
@@ -122,8 +127,7 @@ func (e *Encoder) search(target []byte) []match {
 		}
 		if best.n < settled {
 			m := e.lookup(target, i)
-			likely := open.mayEndAt(i, m.from) || misses >= patience && misses < lostAfter
-			if m.end() > i+best.n+minResume && (m.n >= certain || m.n >= minJump && likely) {
+			if m.end() > i+best.n+minResume && m.n >= e.leastJump(open.mayEndAt(i, m.from), misses) {
 				best = m
 			}
 		}
@@ -154,6 +158,17 @@ func (e *Encoder) search(target []byte) []match {
 		i = best.end()
 	}
 	return e.found
+}
+
+// leastJump returns the length from which a match is worth a jump. Scattered bases have no order, so a gap says nothing of them.
+func (e *Encoder) leastJump(endsGap bool, misses int) int {
+	switch {
+	case e.Scattered && misses < lostAfter:
+		return minScatteredJump
+	case !e.Scattered && (endsGap || misses >= patience && misses < lostAfter):
+		return minJump
+	}
+	return certain
 }
 
 // indexAround enters in the near table what lies so far before a place, and twice as far after it.

@@ -88,6 +88,7 @@ func encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 		ends[i] = old.Size()
 	}
 	w.delta.Reset(&old)
+	w.delta.Scattered = scattered
 	defer w.delta.Release()
 	if old.Size() > 0 { // Literals that grew by appending would leave four times their size as garbage.
 		room := buffer.Get(plainSize(blocks))
@@ -124,7 +125,7 @@ func encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 	for _, b := range blocks {
 		copies = copies[:0]
 		raw := keep != nil && b.Uncompressed
-		inPatch := old.Size() > 0 && w.patch(b, raw, scattered, note)
+		inPatch := old.Size() > 0 && w.patch(b, raw, note)
 		if raw && !inPatch {
 			unlike = append(unlike, b.Chunks...)
 			continue
@@ -172,9 +173,9 @@ func plainSize(blocks []block.Block) (size int) {
 }
 
 // patch adds a block's chunks to the patch, and reports false if the block is better sent as it is.
-func (w *workspace) patch(b block.Block, raw, scattered bool, note func(at, from, n int)) bool {
+func (w *workspace) patch(b block.Block, raw bool, note func(at, from, n int)) bool {
 	mark, plain, done := w.delta.Mark(), max(b.Size(), 1), 0
-	long, encoded := b.IsLong() && !scattered, len(b.Encoded)
+	long, encoded := b.IsLong() && !w.delta.Scattered, len(b.Encoded)
 	if raw {
 		encoded /= 2
 	}
