@@ -148,7 +148,7 @@ func (n *node) wire() error {
 		status.Room(chunks.Capacity),
 		status.Replication(replicator.Report),
 		status.Collection(collector, verifier),
-		status.Settings(group),
+		status.Settings(group, cat),
 		status.Placement(group, cat),
 		status.Formats(group, cat),
 		status.Clashes(group, cat),

@@ -23,7 +23,7 @@ func FloorNeeds(c *catalog.Catalog, r kv.Reader, due []record.Dot, trash time.Du
 		for _, source := range all.Policies {
 			p.policies = append(p.policies, &policy{Policy: source})
 		}
-		p.removed, p.elapsed = all.AlsoRemoved, c.Trash.Elapsed(r)
+		p.removed, p.stalls, p.elapsed = all.AlsoRemoved, storedStalls(r), c.Trash.Elapsed(r)
 	}
 	datasets := map[catalog.DatasetName]map[record.ID]bool{}
 	for _, born := range due {

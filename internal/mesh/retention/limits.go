@@ -69,8 +69,11 @@ func (l *limits) left(e *catalog.Entry, now time.Time, elapsed time.Duration) (l
 	return longest, last
 }
 
-// limitsOf returns a dataset's limits. If the versions of a policy disagree on whether it has one there, none is ever reached.
+// limitsOf returns a dataset's limits. If one is stalled there, or the versions of a policy disagree on whether it has one, none is ever reached.
 func (p *planner) limitsOf(r kv.Reader, name catalog.DatasetName) (found limits) {
+	if slices.ContainsFunc(p.stalls, func(s stall) bool { return s.covers(name) }) {
+		return limits{}
+	}
 	limiting := func(one *policy) bool { return one.DeleteAfterSeconds > 0 && one.Covers(name.Host, name.Dataset) }
 	for _, one := range p.policies {
 		if !limiting(one) {
@@ -166,7 +169,7 @@ func (t *Retention) checkShortening(r kv.Reader, host string, next *retirement) 
 	if slices.ContainsFunc(storedRetirements(r, host), func(old retirement) bool { return old.WithKit }) {
 		return errSetByKit("the retirement of host " + host)
 	}
-	if !slices.ContainsFunc(storedRetirements(r, host), func(old retirement) bool { return old.Keep > next.Keep }) {
+	if !next.shortens(r, host) {
 		return nil
 	}
 	all, err := stored(r)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
+	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
@@ -154,5 +155,80 @@ func TestWhatTheKitHasSetOnlyTheKitChanges(t *testing.T) {
 		if err == nil || rpc.CodeOf(err) != rpc.Denied {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// warnings returns what `status` says of the kit's limits at a site.
+func warnings(s *gossiptest.Site) (labels []string) {
+	s.View(func(r kv.Reader) { labels = retention.Stalled(s.Catalog, r) })
+	return labels
+}
+
+func TestALimitThatAProfileLiftsApartStillHoldsBackTheKits(t *testing.T) {
+	const year = 365 * 24 * 3600
+	policy := func(m *apart) { call(m, m.a, api.SetPolicy, limitOf("legal", "web", 7*year, false)) }
+	retirement := func(m *apart) { call(m, m.a, api.RetireHosts, retirementOf(7*year*time.Second, false)) }
+	kitsPolicy := func(m *apart) { withKit(m, m.a, api.SetPolicy, limitOf("short", "*", 1, true)) }
+	kitsRetirement := func(m *apart) { withKit(m, m.a, api.RetireHosts, retirementOf(0, true)) }
+	remove := func(m *apart) { call(m, m.b, api.RemovePolicy, &api.PolicyName{Name: "legal"}) }
+	for name, c := range map[string]struct{ longer, shorter, lift func(*apart) }{
+		"a policy is removed":              {policy, kitsPolicy, remove},
+		"one over a retirement is removed": {policy, kitsRetirement, remove},
+		"a policy is pointed elsewhere":    {policy, kitsPolicy, func(m *apart) { call(m, m.b, api.SetPolicy, limitOf("legal", "db", 7*year, false)) }},
+		"a policy loses its limit":         {policy, kitsPolicy, func(m *apart) { m.set(m.b, "legal", "web", 9) }},
+		"a retirement is shortened": {retirement, kitsPolicy, func(m *apart) {
+			call(m, m.b, api.RetireHosts, retirementOf(year*time.Second, false))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := startLimited(t)
+			m.Heal()
+			c.longer(m)
+			exchangeAll(m.Mesh)
+			m.Cut(m.a, m.b)
+			c.shorter(m)
+			c.lift(m)
+			time.Sleep(1100 * time.Millisecond) // The snapshots are past the kit's limit.
+			m.Heal()
+			exchangeAll(m.Mesh)
+			for _, s := range m.Sites {
+				call(m, s, api.ApplyPolicies, &api.PlanRequest{})
+				if e, known := s.Lookup(m.line[3]); !known || e.Expired() {
+					t.Fatalf("site %s has ended the newest snapshot", s.Catalog.Site)
+				}
+				if got := warnings(s); len(got) != 1 {
+					t.Errorf("site %s warns of %q", s.Catalog.Site, got)
+				}
+			}
+			withKit(m, m.a, api.RetireHosts, retirementOf(0, true))
+			c.shorter(m)
+			if m.awaitEnd(); len(warnings(m.a)) > 0 {
+				t.Errorf("the kit has set its limit again, and the site warns of %q", warnings(m.a))
+			}
+		})
+	}
+}
+
+func TestALiftHoldsBackOnlyWhatTheLimitDid(t *testing.T) {
+	const year = 365 * 24 * 3600
+	for name, c := range map[string]struct {
+		host  string
+		apart bool
+	}{"the kit had heard of it": {"web", false}, "it is for other hosts": {"db", true}} {
+		t.Run(name, func(t *testing.T) {
+			m := startLimited(t)
+			call(m, m.b, api.SetPolicy, limitOf("legal", c.host, 7*year, false))
+			call(m, m.b, api.RemovePolicy, &api.PolicyName{Name: "legal"})
+			if !c.apart {
+				m.Heal()
+				exchangeAll(m.Mesh)
+			}
+			withKit(m, m.a, api.SetPolicy, limitOf("short", "*", 1, true))
+			m.Heal()
+			exchangeAll(m.Mesh)
+			if m.awaitEnd(); len(warnings(m.a)) > 0 {
+				t.Errorf("the site warns of %q", warnings(m.a))
+			}
+		})
 	}
 }

@@ -20,6 +20,7 @@ type planner struct {
 	policies []*policy
 	// removed are those of them that another site has removed meanwhile.
 	removed []string
+	stalls  []stall
 	// zones has several if they were set at sites that were apart.
 	zones  []*time.Location
 	placed members.Placement

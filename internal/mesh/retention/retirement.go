@@ -72,6 +72,11 @@ func (rt *retirement) covers(s *record.Snapshot, now Enrolment) bool {
 	return rt.knew(s) || len(now.Keys) > 0 && rt.stands(now) && !now.ByAdmin && !s.Imported
 }
 
+// shortens reports whether a host has a retirement that keeps its snapshots for longer.
+func (rt *retirement) shortens(r kv.Reader, host string) bool {
+	return slices.ContainsFunc(storedRetirements(r, host), func(old retirement) bool { return old.Keep > rt.Keep })
+}
+
 func decodeRetirements(values [][]byte) (all []retirement) {
 	for _, value := range values {
 		if rt := (retirement{}); kv.Unmarshal(value, &rt) == nil {
@@ -126,7 +131,7 @@ func (p *planner) retirementsOf(r kv.Reader, host string) (all []limit, covers f
 	}
 }
 
-// retiring is the assignments of one call, and the retirements that the site has now heard of.
+// retiring is the assignments of one call that retires hosts or lifts a limit, and the retirements that the site has now heard of.
 type retiring struct {
 	Assignments []settings.Assignment
 	Heard       []record.Key
@@ -159,25 +164,33 @@ func (t *Retention) retire(ctx context.Context, req *api.RetireHostsRequest) (*r
 	try := gossip.TryOf(ctx)
 	change := retiring{Heard: []record.Key{try.Key}}
 	if err := t.config.Group.Read(ctx, func(r kv.Reader) error {
+		var heard record.Vector
+		if req.WithKit {
+			heard = positionsOf(storedLifts(r))
+		}
+		var lifted []reach
 		for _, host := range req.Hosts {
 			rt, err := t.retirementOf(r, host, req.Retirement)
 			if err == nil && !byKit(ctx) {
-				err = t.checkShortening(r, host, rt)
+				if err = t.checkShortening(r, host, rt); rt.shortens(r, host) {
+					lifted = append(lifted, reach{Host: host})
+				}
 			}
 			if err != nil {
 				return err
 			}
 			rt.Key = try.Key
 			change.Assignments = append(change.Assignments, settings.Assignment{
-				Topic: retirementTopic, Name: host, Value: kv.Encode(rt), Label: "the retirement of host " + host, Try: try,
+				Topic: retirementTopic, Name: host, Value: kv.Encode(rt), Label: "the retirement of host " + host, Try: try, Heard: heard,
 			})
 		}
+		change.Assignments = append(change.Assignments, notesOf(r, try, lifted)...)
 		return checkLimit(r, req.Keep, req.WithKit)
 	}); err != nil {
 		return nil, err
 	}
 	// Each such record has a site look through its trash. One is enough, since this site gets them all at once, and nothing is freed without it.
-	change.Assignments[len(req.Hosts)-1].Retains = true
+	change.Assignments[len(change.Assignments)-1].Retains = true
 	return retireCommand(t.config.Catalog).Propose(ctx, t.config.Group, &change)
 }
 

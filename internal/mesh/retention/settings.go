@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -93,6 +94,9 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 	amended := func(name string) bool { return name == req.Without || req.With != nil && name == req.With.Policy.Name }
 	all.Policies = slices.DeleteFunc(all.Policies, func(old api.Policy) bool { return amended(old.Name) })
 	p.removed = slices.DeleteFunc(all.AlsoRemoved, amended)
+	p.stalls = slices.DeleteFunc(storedStalls(r), func(s stall) bool {
+		return s.kit.Policy == nil && req.Retiring != nil || s.kit.Policy != nil && amended(s.kit.Policy.Name)
+	})
 	if req.With != nil {
 		all.Policies = append(all.Policies, req.With.Policy)
 		if req.After == [2]string{} {
@@ -171,39 +175,44 @@ func (t *Retention) set(ctx context.Context, req *api.SetPolicyRequest) (*rpc.Em
 	if err := checkKit(ctx, req.Policy.WithKit); err != nil {
 		return nil, err
 	}
-	if err := t.config.Group.Read(ctx, func(r kv.Reader) error {
-		if err := t.vet(r, req); err != nil || byKit(ctx) {
-			return err
-		}
-		return t.checkUncovering(r, req.Policy.Name, &req.Policy)
-	}); err != nil {
-		return nil, err
-	}
-	value, err := json.Marshal(req.Policy)
-	if err != nil {
-		return nil, err
-	}
-	return t.assign(ctx, req.Policy.Name, value)
+	return t.assign(ctx, req.Policy.Name, &req.Policy, func(r kv.Reader) error { return t.vet(r, req) })
 }
 
 func (t *Retention) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {
+	return t.assign(ctx, req.Name, nil, func(r kv.Reader) error { return t.exists(r, req.Name) })
+}
+
+// assign sets a policy, or with a nil next removes it, unless check refuses that.
+func (t *Retention) assign(ctx context.Context, name string, next *api.Policy, check func(kv.Reader) error) (_ *rpc.Empty, err error) {
+	a := settings.Assignment{Topic: policyTopic, Name: name, Label: "policy " + name, Try: gossip.TryOf(ctx), Retains: true}
+	if next != nil {
+		if a.Value, err = json.Marshal(next); err != nil {
+			return nil, err
+		}
+	}
+	var notes []settings.Assignment
 	if err := t.config.Group.Read(ctx, func(r kv.Reader) error {
-		if err := t.exists(r, req.Name); err != nil || byKit(ctx) {
+		if err := check(r); err != nil {
 			return err
 		}
-		return t.checkUncovering(r, req.Name, nil)
+		a.Causal, a.CausalOnly = kv.Format(r) >= 6, formats.BetweenSites(r) >= 6
+		if next != nil && next.WithKit {
+			a.Heard = positionsOf(storedLifts(r))
+		}
+		if byKit(ctx) {
+			return nil
+		}
+		notes = notesOf(r, a.Try, liftOfPolicy(r, name, next))
+		return t.checkUncovering(r, name, next)
 	}); err != nil {
 		return nil, err
 	}
-	return t.assign(ctx, req.Name, nil)
-}
-
-func (t *Retention) assign(ctx context.Context, name string, value []byte) (*rpc.Empty, error) {
-	a := settings.Assignment{Topic: policyTopic, Name: name, Value: value, Label: "policy " + name, Retains: true}
 	if t.config.Group.Format() >= 5 { // A site with an earlier release ignores the date.
 		a.Date = clock.Now().UnixMilli()
 	}
-	t.config.Group.Look(func(r kv.Reader) { a.Causal, a.CausalOnly = kv.Format(r) >= 6, formats.BetweenSites(r) >= 6 })
+	if len(notes) > 0 {
+		return retireCommand(t.config.Catalog).Propose(ctx, t.config.Group, &retiring{Assignments: append([]settings.Assignment{a}, notes...)})
+	}
 	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, a)
 }
 

@@ -31,3 +31,6 @@ func Concerns(r *record.Record, topic string) bool {
 	concerned, _ := splitVersionKey(s.Key)
 	return concerned == topic
 }
+
+// ApartFrom reports whether neither of two changes has Heard the other.
+func (c Change) ApartFrom(other Change) bool { return !c.Heard.Has(other.At) && !other.Heard.Has(c.At) }

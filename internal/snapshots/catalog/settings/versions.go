@@ -41,6 +41,8 @@ type Assignment struct {
 	// Causal says that a policy's lock goes by what its record knew. Unless it is CausalOnly
 	// it also goes by dates, which is all that a site without format 6 understands.
 	Causal, CausalOnly bool `cbor:",omitzero" format:"6"`
+	// Heard stays with the version. It covers the changes to other settings that its author knew, and that bear on this one.
+	Heard record.Vector `cbor:",omitzero" format:"6"`
 }
 
 type version struct {
@@ -48,8 +50,9 @@ type version struct {
 	Label string
 	Date  int64 `cbor:",omitzero" format:"5"`
 	// Earlier has the values that it has replaced, the oldest first, if it has a Date and is not CausalOnly.
-	Earlier            []dated `cbor:",omitzero" format:"5"`
-	Causal, CausalOnly bool    `cbor:",omitzero" format:"6"`
+	Earlier            []dated       `cbor:",omitzero" format:"5"`
+	Causal, CausalOnly bool          `cbor:",omitzero" format:"6"`
+	Heard              record.Vector `cbor:",omitzero" format:"6"`
 }
 
 // Versions are the changes to a setting of which none has replaced another.
@@ -157,13 +160,16 @@ func Assigned(r kv.Reader, topic string) []Versions {
 }
 
 // ValuesOf returns the Values of one setting, without reading the rest of its topic.
-func ValuesOf(r kv.Reader, topic, name string) [][]byte {
+func ValuesOf(r kv.Reader, topic, name string) [][]byte { return VersionsOf(r, topic, name).Values }
+
+// VersionsOf returns one setting, without reading the rest of its topic.
+func VersionsOf(r kv.Reader, topic, name string) Versions {
 	for _, v := range assignedUnder(r, topic, name, name+versionSeparator) {
 		if v.Name == name {
-			return v.Values
+			return v
 		}
 	}
-	return nil
+	return Versions{}
 }
 
 // everAssigned includes the settings that have been removed.
