@@ -120,14 +120,33 @@ func (reg Register) use() consensus.Command[using, rpc.Empty] {
 	})
 }
 
-// ClaimName must precede the commit of a snapshot, so that every site that has the snapshot has a claim on its host's name.
+// ClaimName must precede the commit of a snapshot, so that every site that has the snapshot knows who has used its host's name.
+// A retirement goes by that, to tell a later machine's backups from those of the one that it has retired.
 func (s *Service) ClaimName(ctx context.Context, host string) error {
-	claimed := rpc.Caller(ctx).Role == trust.Host // Its credential has made the claim.
-	s.group.Look(func(r kv.Reader) { claimed = claimed || s.register.used(r, host) })
+	if caller := rpc.Caller(ctx); caller.Role == trust.Host { // Its credential has made the claim, but perhaps at a site that is cut off.
+		return s.show(ctx, credentialOf(caller))
+	}
+	claimed := false
+	s.group.Look(func(r kv.Reader) { claimed = s.register.used(r, host) })
 	if claimed {
 		return nil
 	}
 	_, err := s.register.use().Propose(ctx, s.group, &using{host, time.Now().UTC()})
+	return err
+}
+
+// show records a host's certificate, if the register has no row for its key.
+func (s *Service) show(ctx context.Context, c api.Credential) (err error) {
+	known := false
+	s.group.Look(func(r kv.Reader) {
+		for range s.register.rows(r, keyOf(c), "") {
+			known = true
+			break
+		}
+	})
+	if !known {
+		_, err = s.register.see().Propose(ctx, s.group, &c)
+	}
 	return err
 }
 
