@@ -25,6 +25,8 @@ var (
 type CompletenessRequest struct {
 	// Search, unless empty, says what a search that now begins looks for, and where. It goes into the audit log.
 	Search string `cbor:"Search?,omitzero"`
+	// Placed says that the caller knows of placement rules. Any other is told that a site's share is incomplete.
+	Placed bool `cbor:"Placed?,omitzero"`
 }
 
 // Caveat is what to bear in mind about a site's answers.

@@ -68,7 +68,7 @@ func (n *snapshotFilter) listEverywhere(ctx context.Context, req api.LatestReque
 					}
 					own.list = append(own.list, info)
 				}
-				own.err = checkComplete(ctx, site, nil)
+				own.err = checkComplete(ctx, site)
 			})
 		}
 		asking.Wait()

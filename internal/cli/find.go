@@ -181,7 +181,7 @@ func (r *findRun) terms(patterns []string) *api.CompletenessRequest {
 		}
 	})
 	const mostSent = 4 << 10
-	return &api.CompletenessRequest{Search: fmt.Sprintf("%.*s", mostSent, strings.ToValidUTF8(terms, "?"))}
+	return &api.CompletenessRequest{Placed: true, Search: fmt.Sprintf("%.*s", mostSent, strings.ToValidUTF8(terms, "?"))}
 }
 
 // unrelated reports whether two snapshots are of different things, by their records.

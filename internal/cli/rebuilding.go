@@ -13,7 +13,7 @@ import (
 func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
 	return a.preferComplete(func(site *client.Site, complete bool) error {
 		if complete {
-			if err := checkComplete(ctx, site, nil); err != nil {
+			if err := checkComplete(ctx, site); err != nil {
 				return err
 			}
 		}
@@ -22,8 +22,8 @@ func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
 }
 
 // checkComplete fails as Rebuilding if the site is.
-func checkComplete(ctx context.Context, site *client.Site, req *api.CompletenessRequest) error {
-	caveat, err := client.Call(ctx, site, api.Completeness, req)
+func checkComplete(ctx context.Context, site *client.Site) error {
+	caveat, err := client.Call(ctx, site, api.Completeness, &api.CompletenessRequest{Placed: true})
 	if err == nil && caveat.Rebuilding != "" {
 		return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Rebuilding)
 	}
@@ -63,7 +63,7 @@ func ask[Req, Resp any](ctx context.Context, a *app, method rpc.Method[Req, Resp
 // callWarning is call for work on one site's own data. It returns that site's name, and warns if it is rebuilding.
 func callWarning[Req, Resp any](ctx context.Context, a *app, method rpc.Method[Req, Resp], req *Req) (resp *Resp, name string, err error) {
 	err = a.atSite(func(site *client.Site) error {
-		caveat, err := client.Call(ctx, site, api.Completeness, nil)
+		caveat, err := client.Call(ctx, site, api.Completeness, &api.CompletenessRequest{Placed: true})
 		if err != nil {
 			return err
 		}

@@ -76,7 +76,7 @@ then, as far as the disks have room, all that it last said that it had.`,
 			var omitted *api.Omitted
 			summary, err := a.seeding(cmd.Context(), "exporting", func(site *client.Site, tally *seed.Tally) error {
 				if site.Name != export.For { // Run refuses that one.
-					if err := checkComplete(cmd.Context(), site, nil); err != nil {
+					if err := checkComplete(cmd.Context(), site); err != nil {
 						return err
 					}
 				}

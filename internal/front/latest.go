@@ -13,10 +13,13 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/latest"
 )
 
-func (f *front) completeness(ctx context.Context, _ *api.CompletenessRequest) (*api.Caveat, error) {
+func (f *front) completeness(ctx context.Context, req *api.CompletenessRequest) (*api.Caveat, error) {
 	caveat := &api.Caveat{}
 	return caveat, f.Group.Read(ctx, func(r kv.Reader) error {
-		*caveat = f.caveat(r)
+		if *caveat = f.caveat(r); caveat.Rebuilding == "" && !req.Placed {
+			host, _ := ownHost(ctx, "") // It refuses only a name.
+			caveat.Rebuilding = f.shareCaveat(ctx, r, &api.LatestRequest{Host: host}, false)
+		}
 		caveat.Searches = kv.Format(r) >= 6 && rpc.Caller(ctx).MayReadFiles()
 		return nil
 	})

@@ -2,7 +2,9 @@ package front
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -25,6 +27,19 @@ func (f *front) others(ctx context.Context, r kv.Reader, among *api.LatestReques
 		}
 	}
 	return others
+}
+
+// shareCaveat says that this site's list is only a share, or returns "". It is for the program of release 0.5, which knows no placement rules.
+// That takes it for a rebuild's caveat, so it asks another site, and warns if none has all.
+func (f *front) shareCaveat(ctx context.Context, r kv.Reader, among *api.LatestRequest, buckets bool) string {
+	if f.Catalog.Snapshots.Counts(r).Elsewhere == 0 {
+		return ""
+	}
+	if others := f.others(ctx, r, among, buckets); others.Stay {
+		return fmt.Sprintf("site %s keeps only a share of the snapshots, and there are more at %s; upgrade this program to see them all",
+			f.Catalog.Site, strings.Join(others.Sites, ", "))
+	}
+	return ""
 }
 
 // shares returns a function that gives a host's share, and is quick for the same host again. The share is zero in a mesh without rules.

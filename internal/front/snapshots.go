@@ -66,6 +66,11 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 		if ruled {
 			page.Sites = f.Catalog.Mesh.Addresses(r)
 		}
+		if req.Complete && !req.Anywhere && req.OthersAmong == nil && len(req.After) == 0 {
+			if caveat := f.shareCaveat(ctx, r, &api.LatestRequest{Host: host, Dataset: req.Dataset}, buckets); caveat != "" {
+				return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
+			}
+		}
 		if ruled && req.Anywhere {
 			entries = f.Catalog.Snapshots.Anywhere
 		} else if among := req.OthersAmong; ruled && among != nil && len(req.After) == 0 {

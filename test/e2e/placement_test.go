@@ -16,6 +16,8 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
@@ -265,6 +267,23 @@ func TestPlacementBesideOtherFeatures(t *testing.T) {
 	}
 }
 
+// warnsRelease05 makes the calls with which that release's `snapshots` and `find` ask whether a site's list is complete.
+func (p placed) warnsRelease05(site *mesh.Site, want bool) {
+	p.t.Helper()
+	profile, err := config.LoadProfile(p.Profile)
+	p.check(err)
+	calls := rpc.NewClient(profile.Credentials, rpc.Options{})
+	defer calls.Close()
+	caveat, err := api.Completeness.Call(p.ctx, calls, site.Nodes[0].Address, nil)
+	if p.check(err); strings.Contains(caveat.Rebuilding, "only a share") != want {
+		p.t.Errorf("site %s has the caveat %q", site.Name, caveat.Rebuilding)
+	}
+	_, err = api.Snapshots.Call(p.ctx, calls, site.Nodes[0].Address, &api.SnapshotsRequest{Complete: true})
+	if (err != nil) != want || want && rpc.CodeOf(err) != rpc.Rebuilding {
+		p.t.Errorf("a complete list at site %s: %v", site.Name, err)
+	}
+}
+
 func TestNoCommandPassesOffABranchsShareAsTheWhole(t *testing.T) {
 	p := startPlaced(t, "0s")
 	ids := p.nights(2)
@@ -276,6 +295,8 @@ func TestNoCommandPassesOffABranchsShareAsTheWhole(t *testing.T) {
 
 	p.contains(p.roams(0, "snapshots"), "warning: site "+p.branch.Name+" keeps only a share", p.a.Name, "--everywhere")
 	p.lacks(string(harness.Exits(t, 0, p.a, nil, "snapshots").Stderr), "warning")
+	p.warnsRelease05(p.branch, true)
+	p.warnsRelease05(p.a, false)
 	p.lacks(p.roams(0, "snapshots", "--host", "other-*"), "warning")
 	p.contains(p.roams(0, "snapshots", "--everywhere", "--json"), ids...)
 	p.contains(p.roams(0, "snapshots", "latest", "--json"), newest)
