@@ -8,7 +8,7 @@ import (
 
 // The calls for holds on all of some hosts' snapshots, present and future.
 var (
-	HoldHosts = rpc.Method[HostHold, rpc.Empty]{Path: "/v1/expiry/hold-hosts", Allow: rpc.Admins, MaxBytes: smallMessage}
+	HoldHosts = rpc.Method[HostHold, Kept]{Path: "/v1/expiry/hold-hosts", Allow: rpc.Admins, MaxBytes: smallMessage}
 	HostHolds = rpc.Method[rpc.Empty, []HostHold]{Path: "/v1/expiry/host-holds", Allow: rpc.Operators, MaxBytes: smallMessage}
 )
 

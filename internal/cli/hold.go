@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/text"
@@ -128,7 +129,11 @@ func unhold(ctx context.Context, a *app, pick *picker, specs []string) error {
 }
 
 func holdHosts(ctx context.Context, a *app, hold api.HostHold) error {
-	if err := changeSetting(ctx, a, api.HoldHosts, hold); err != nil {
+	var kept *api.Kept
+	if err := changeSettingBy(ctx, a, hold, func(site *client.Site, hold *api.HostHold) (err error) {
+		kept, err = client.Call(ctx, site, api.HoldHosts, hold)
+		return err
+	}); err != nil {
 		return err
 	}
 	if hold.Remove {
@@ -137,7 +142,7 @@ func holdHosts(ctx context.Context, a *app, hold api.HostHold) error {
 	if _, err := a.hostsMatching(ctx, []string{hold.Hosts}); err != nil {
 		a.warn(err)
 	}
-	return a.result(hold, "Holding the present and future snapshots of %s.", hold.Hosts)
+	return cmp.Or(a.result(hold, "Holding the present and future snapshots of %s.", hold.Hosts), checkKept(kept))
 }
 
 func listHostHolds(ctx context.Context, a *app) error {

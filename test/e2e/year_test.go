@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -99,6 +100,26 @@ func TestARetiredHostEndsAcrossACut(t *testing.T) {
 	w.awaitOnly(b, held, fresh)
 	w.run(a, "undelete", stays)
 	w.awaitOnly(a, held, stays, fresh)
+}
+
+func TestARetirementSparesAMachineThatWasEnrolledAtACutOffSite(t *testing.T) {
+	w, a, b, network := startCuttable(t)
+	old := w.saveAs(a, w.grant("host", "add", "web"), "--wait-for", "all")
+	w.eventually("format 6 to be on", func() bool { return a.Ask(w.ctx, nil, "host", "retire", "web", "--keep", "1y", "-n") == nil })
+	w.run(a, "host", "retire", "web", "--keep", "1s", "--kit", w.Kit)
+	w.eventually("the other site to hear of the retirement", func() bool { return w.hosts(b)["web"].Retired })
+
+	network.Partition(b.Index)
+	profile := filepath.Join(t.TempDir(), "web.profile")
+	w.run(b, "host", "add", "web", "--out", profile)
+	fresh := w.saveAs(a, profile)
+	if w.hosts(a)["web"].Retired {
+		t.Error("the site takes the new machine for the retired one")
+	}
+	time.Sleep(2 * time.Second) // The new backup is older than the limit.
+	if w.run(a, "policy", "apply"); !slices.Equal(w.listed(a), []string{fresh}) {
+		t.Errorf("the site lists %v, and not the new machine's %s in place of %s", w.listed(a), fresh, old)
+	}
 }
 
 func TestCommandsShareOneWayToSelectSnapshots(t *testing.T) {
@@ -268,15 +289,24 @@ func TestEvidenceOutlivesSnapshotsAndAHostsHoldOutlivesACut(t *testing.T) {
 	w.run(a, "hold", newest, "--reason", "the auditor's sample")
 	network.Partition(b.Index)
 	w.refused(a, "takes a --reason", "hold", "--host", "hr-*", "--future")
+	var holding sync.WaitGroup
 	for _, reason := range []string{"case 1", "case 2"} {
-		w.run(a, "hold", "--host", "hr-*", "--future", "--reason", reason)
+		holding.Go(func() { // Each waits for a second site.
+			if said := harness.Run(t, a, nil, "hold", "--host", "hr-*", "--future", "--reason", reason); said.Exit != 4 {
+				t.Errorf("a hold that no other site has heard of exits %d: %s", said.Exit, said.Stderr)
+			}
+		})
 	}
+	holding.Wait()
 	later := w.saveAs(a, w.Profile, "--host", "hr-1")
 	w.refused(a, "case 1", "forget", later)
 	w.run(b, "forget", first)
 	viewer := w.grant("operator", "add", "vera", "--role", "viewer")
 	harness.Exits(t, 12, a, nil, "forget", newest, "--profile", viewer)
 	network.Heal()
+	w.eventually("a hold that both sites have", func() bool {
+		return a.Ask(w.ctx, nil, "hold", "--host", "hr-*", "--future", "--reason", "case 2") == nil
+	})
 	w.run(a, "policy", "set", "short", "--host", "hr-*", "--delete-after", "1s", "--kit", w.Kit)
 	w.run(a, "hold", "--remove", "--host", "hr-*", "--future", "--reason", "case 1")
 	w.awaitOnly(a, newest, first, later)

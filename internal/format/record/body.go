@@ -39,6 +39,8 @@ type Body struct {
 	Repeats Signed `cbor:"23,keyasint,omitzero" format:"5"`
 	// SeenMore is a Seen record of a synced log that leaves out what has not changed.
 	SeenMore *SeenMore `cbor:"24,keyasint,omitzero" format:"6"`
+	// Covered names snapshots whose locks await their records.
+	Covered *Covered `cbor:"25,keyasint,omitzero" format:"6"`
 
 	// Added may accompany Commit.
 	Added *Added `cbor:"16,keyasint,omitempty"`
@@ -67,6 +69,9 @@ type Expiry struct {
 	Successor ID `cbor:"2,keyasint,omitzero"`
 	// Aged says that an age limit or a host's retirement has ended the snapshot, so that it needs no successor.
 	Aged bool `cbor:"3,keyasint,omitzero" format:"6"`
+	// Age, unless zero, says that the snapshot was past all the limits that the author knew.
+	// It is the snapshot's age in seconds, by both the author's date and its running time.
+	Age uint32 `cbor:"4,keyasint,omitzero" format:"6"`
 }
 
 // Revive gives a snapshot a new life, which no earlier or concurrent expiry
@@ -76,6 +81,14 @@ type Revive struct {
 	Snapshot []byte
 	// Hold makes a life that cannot expire. Otherwise this is an undelete or a lock.
 	Hold bool
+}
+
+// Covered says that some snapshots were committed apart from the start of a locking policy. Unlike a lock's record, it brings none back.
+type Covered struct {
+	_ struct{} `cbor:",toarray"`
+	// Start is the position of the policy's record.
+	Start     Dot
+	Snapshots []ID
 }
 
 // Seen acknowledges everything that the site holds. It or a SeenMore is the first record of

@@ -47,8 +47,8 @@ func (e *Expiry) unhold(ctx context.Context, req *api.IDs) (*api.Unheld, error) 
 	return &api.Unheld{NotHeld: notHeld}, err
 }
 
-// confirm waits for a second site, without which the change would be lost with this one.
-func (e *Expiry) confirm(ctx context.Context, ids []record.ID) (*api.Kept, error) {
+// Witness waits for a second site, without which a change would be lost with this one.
+func (e *Expiry) Witness(ctx context.Context) (*api.Kept, error) {
 	members, err := e.members(ctx)
 	if err != nil {
 		return nil, err
@@ -58,6 +58,15 @@ func (e *Expiry) confirm(ctx context.Context, ids []record.ID) (*api.Kept, error
 		waiting, cancel := context.WithTimeout(ctx, witnessTime)
 		defer cancel()
 		kept.Alone = !e.config.Gossip.AwaitWitness(waiting, others)
+	}
+	return kept, nil
+}
+
+// confirm is Witness for a change that keeps some snapshots.
+func (e *Expiry) confirm(ctx context.Context, ids []record.ID) (*api.Kept, error) {
+	kept, err := e.Witness(ctx)
+	if err != nil {
+		return nil, err
 	}
 	if kept.Lost, err = e.awaitCopies(ctx, ids); err != nil || len(kept.Lost) == 0 {
 		return kept, err

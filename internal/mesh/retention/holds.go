@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
@@ -40,7 +41,15 @@ func (t *Retention) listHolds(ctx context.Context, _ *rpc.Empty) (*[]api.HostHol
 	})
 }
 
-func (t *Retention) holdHosts(ctx context.Context, req *api.HostHold) (*rpc.Empty, error) {
+// holdHosts waits for a second site to hear of a new hold, as a hold on a snapshot does.
+func (t *Retention) holdHosts(ctx context.Context, req *api.HostHold) (*api.Kept, error) {
+	if _, err := gossip.Changing(t.config.Gossip, gossip.WithCatalog(t.config.Gossip, t.assignHold))(ctx, req); err != nil || req.Remove {
+		return &api.Kept{}, err
+	}
+	return t.config.Witness(ctx)
+}
+
+func (t *Retention) assignHold(ctx context.Context, req *api.HostHold) (*rpc.Empty, error) {
 	if err := api.CheckHostPatterns(req.Hosts); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}

@@ -32,6 +32,22 @@ type limit struct {
 	// date and heard, by the calendar and by the site's running time, are when a retirement's began.
 	date  time.Time
 	heard time.Duration
+	// at is the position of a retirement's record, and zero for a policy.
+	at record.Dot
+}
+
+// age returns how much of the limit a snapshot has used up. The dates and the site's running
+// time must both say so: a clock may be wrong, and an old snapshot may only just have arrived.
+func (l *limit) age(e *catalog.Entry, now time.Time, elapsed time.Duration) time.Duration {
+	return min(now.Sub(later(committed(&e.Snapshot), l.date)), elapsed-max(e.Arrived, l.heard))
+}
+
+// passedBy reports whether the site that expired a snapshot had counted all of the limit.
+func (l *limit) passedBy(o catalog.Outlived) bool {
+	if l.at == (record.Dot{}) {
+		return o.Age >= l.length
+	}
+	return o.Knew.Has(l.at)
 }
 
 // limits are those of one dataset.
@@ -39,6 +55,8 @@ type limits struct {
 	policies, retirements []limit
 	// retired reports whether the retirements cover a snapshot.
 	retired func(*record.Snapshot) bool
+	// outlived is for a retrial. That judges the rules again, and not the time, which each site counts differently.
+	outlived map[record.ID]catalog.Outlived
 }
 
 func (l *limits) none() bool { return len(l.policies)+len(l.retirements) == 0 }
@@ -54,14 +72,16 @@ func later(a, b time.Time) time.Time {
 }
 
 // left returns how long a snapshot has until it is past all of its limits, and the limit that it passes last, or nil.
-// The dates and the site's running time must both say so: a clock may be wrong, and an old snapshot may only just have arrived.
 func (l *limits) left(e *catalog.Entry, now time.Time, elapsed time.Duration) (longest time.Duration, last *limit) {
 	all := l.policies
 	if len(l.retirements) > 0 && l.retired(&e.Snapshot) {
 		all = slices.Concat(all, l.retirements)
 	}
 	for i, one := range all {
-		age := min(now.Sub(later(committed(&e.Snapshot), one.date)), elapsed-max(e.Arrived, one.heard))
+		age := one.age(e, now, elapsed)
+		if o, said := l.outlived[e.ID]; said && one.passedBy(o) {
+			age = max(one.length, one.age(e, now, math.MaxInt64)) // The dates still say which limit was the last.
+		}
 		if left := one.length - max(age, -api.MaxLock); last == nil || left > longest || left == longest && !one.kit {
 			longest, last = left, &all[i]
 		}
@@ -100,6 +120,7 @@ func (p *planner) markLimits(series []*candidate) {
 		}
 		if left <= 0 {
 			c.past, c.ends = last, last.kit || !floorIsOn(p.floor, c.Snapshot.Host)
+			c.age = new(limit).age(&c.Entry, p.now, p.elapsed)
 			left = p.protectedFor(c)
 			c.counts = c.counts && (left > 0 || !c.ends) // What is about to go can stand in for nothing.
 		}

@@ -67,6 +67,8 @@ type candidate struct {
 	// past is the last of its limits, if it is past them all. If it also ends, it needs no successor, and the floor does not keep it.
 	past *limit
 	ends bool
+	// age is set with past.
+	age time.Duration
 
 	// It stays if it has reasons, and otherwise ends or gives way to its successor.
 	reasons   []string

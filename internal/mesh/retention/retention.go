@@ -39,7 +39,9 @@ type Config struct {
 	// AwaitVerdicts, if set, waits a few seconds at most for the verdicts that are pending.
 	AwaitVerdicts func(context.Context)
 	// Tick, if set, is expiry.Expiry.Tick.
-	Tick     func(context.Context) error
+	Tick func(context.Context) error
+	// Witness is expiry.Expiry.Witness.
+	Witness  func(context.Context) (*api.Kept, error)
 	Register Register
 	Mux      *rpc.Mux
 	Log      *slog.Logger
@@ -63,7 +65,7 @@ func New(config Config) *Retention {
 	api.TurnFloorOn.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOn)))
 	api.TurnFloorOff.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOff)))
 	api.SetLongestLock.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.setLongestLock)))
-	api.HoldHosts.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.holdHosts)))
+	api.HoldHosts.Handle(config.Mux, t.holdHosts)
 	api.HostHolds.Handle(config.Mux, t.listHolds)
 	api.RetireHosts.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.retire)))
 	api.PlanPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.afterVerdicts(t.preview)))
@@ -255,6 +257,9 @@ func (p *planner) addCosts(resp *api.PlanResponse, covering []*policy, jobs [][]
 func thinningOf(going []*candidate, knew record.Vector) catalog.Thinning {
 	t := catalog.Thinning{Knew: knew}
 	for _, c := range going {
+		if c.past != nil {
+			t.Past = append(t.Past, catalog.Past{ID: c.ID, Age: uint32(min(max(c.age, time.Second), api.MaxLock) / time.Second)})
+		}
 		if c.ends {
 			t.Ended = append(t.Ended, c.ID)
 			continue

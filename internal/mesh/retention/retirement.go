@@ -112,15 +112,21 @@ func (p *planner) retirementsOf(r kv.Reader, host string) (all []limit, covers f
 		return "host retired, to be kept for " + config.Duration(keep).String()
 	}
 	if rt := p.retiring; rt != nil { // The planner's clocks have been put forward.
-		return []limit{{describe(rt.Keep), rt.Keep, rt.WithKit, p.now.Add(-rt.Keep), p.elapsed - rt.Keep}}, func(*record.Snapshot) bool { return true }
+		return []limit{{label: describe(rt.Keep), length: rt.Keep, kit: rt.WithKit, date: p.now.Add(-rt.Keep), heard: p.elapsed - rt.Keep}},
+			func(*record.Snapshot) bool { return true }
 	}
-	retirements := storedRetirements(r, host)
-	for _, rt := range retirements {
+	var retirements []retirement
+	for _, c := range settings.VersionsOf(r, retirementTopic, host).Changes {
+		var rt retirement
+		if kv.Unmarshal(c.Value, &rt) != nil {
+			continue
+		}
+		retirements = append(retirements, rt)
 		heard, noted := kv.Load[time.Duration](r, heardKey(rt.Key))
 		if !noted {
 			heard = p.elapsed
 		}
-		all = append(all, limit{describe(rt.Keep), rt.Keep, rt.WithKit, rt.Date, heard})
+		all = append(all, limit{describe(rt.Keep), rt.Keep, rt.WithKit, rt.Date, heard, c.At})
 	}
 	var now Enrolment
 	if len(all) > 0 && p.register != nil {

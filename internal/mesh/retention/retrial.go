@@ -82,7 +82,9 @@ func (p *planner) rejudge(c *catalog.Catalog, r kv.Reader, name catalog.DatasetN
 		}
 	}
 	expires := map[record.ID]bool{}
-	p.limits = p.limitsOf(r, name)
+	if p.limits = p.limitsOf(r, name); !p.limits.none() {
+		p.limits.outlived = c.Retrials.Outlived(r, doubted)
+	}
 	for _, v := range p.plan(p.covering(name), entries) {
 		expires[v.ID] = !v.Keep && (v.successor.IsZero() || c.Retrials.HasSuccessor(r, v.ID))
 	}

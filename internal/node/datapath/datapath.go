@@ -10,6 +10,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/admin/usage"
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/buckets/across"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
@@ -125,7 +126,9 @@ func Open(cfg Config) (*Parts, error) {
 	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Lenient.Nodes(), Chunks: chunks.Lenient, Busy: chunks.Activity.Busy, Log: log})
 	p.Retention = retention.New(retention.Config{
 		Catalog: cat, Group: group, Gossip: p.Gossip, Nodes: chunks.Lenient.Nodes(), AwaitVerdicts: p.Detector.AwaitAll, Mux: mux, Log: log,
-		Tick: func(ctx context.Context) error { return p.Expiry.Tick(ctx, client) }, Register: access.Register{Catalog: cat}.Enrolment,
+		Tick:     func(ctx context.Context) error { return p.Expiry.Tick(ctx, client) },
+		Witness:  func(ctx context.Context) (*api.Kept, error) { return p.Expiry.Witness(ctx) },
+		Register: access.Register{Catalog: cat}.Enrolment,
 	})
 	if cfg.Replacements == nil {
 		cfg.Replacements = p.Retention.Replacements

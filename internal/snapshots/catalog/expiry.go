@@ -68,6 +68,10 @@ type Displacement struct{ ID, Successor record.ID }
 // DisplaceKnowing expires snapshots on behalf of a policy that has gone by the records in a vector, and returns
 // how many. It passes over any that is held, locked or expired, or whose successor is not visible, unless this site is full.
 func (lv *Lives) DisplaceKnowing(tx kv.Tx, knew record.Vector, displacements []Displacement) int {
+	return lv.displace(tx, knew, displacements, nil)
+}
+
+func (lv *Lives) displace(tx kv.Tx, knew record.Vector, displacements []Displacement, ages map[record.ID]uint32) int {
 	var expiries []record.Expiry
 	n, view := 0, lv.viewer(tx)
 	for _, d := range displacements {
@@ -79,7 +83,7 @@ func (lv *Lives) DisplaceKnowing(tx kv.Tx, knew record.Vector, displacements []D
 		n++
 		for _, l := range s.Lives {
 			if !l.expired() {
-				expiries = append(expiries, record.Expiry{Life: l.Born, Successor: d.Successor})
+				expiries = append(expiries, record.Expiry{Life: l.Born, Successor: d.Successor, Age: ages[d.ID]})
 			}
 		}
 	}
@@ -192,6 +196,7 @@ func (u *update) whereToRevive(s *stored) string {
 func (u *update) applyRevive(r *record.Record) {
 	if s := u.beginLife(r, r.Body.Revive.Snapshot, r.Body.Revive.Hold); s != nil {
 		u.applyLock(s, r.Body.Lock)
+		u.dropSettledCovers(s)
 		wasInTrash := s.counted.Visible+s.counted.Pending+s.counted.Elsewhere == 0 && kv.Format(u.tx) >= 5
 		if wasInTrash || !r.Body.Revive.Hold && r.Body.Lock == nil {
 			s.Undeleted = max(u.State.Elapsed, 1)

@@ -67,7 +67,7 @@ func (u *update) applyLate(r *record.Record, round int) {
 	switch b := &r.Body; round {
 	case reviewClaims:
 		u.applyUnhold(b.Unhold)
-		u.applyVerdicts(slices.DeleteFunc(b.Verdicts, func(j record.Judgement) bool { return !original(load(u.tx, j.ID)) }))
+		u.applyVerdicts(slices.DeleteFunc(b.Verdicts, func(j record.Judgement) bool { return !original(load(u.tx, j.ID)) }), true)
 		u.applyClaims(r, slices.DeleteFunc(slices.Concat(b.Listed, b.Unlisted), func(id record.ID) bool {
 			s := load(u.tx, id)
 			return !original(s) || !ledger.StampOf(r).Beats(s.claim(r.Site).Stamp)

@@ -154,9 +154,13 @@ func TestLockingPoliciesAgainstAModel(t *testing.T) {
 	for n := range *runs {
 		seeds = append(seeds, *firstSeed+n)
 	}
-	for _, seed := range seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for i, seed := range slices.Concat(seeds, seeds) {
+		tells := i >= len(seeds) // The sites then write Covered records.
+		t.Run(fmt.Sprint(seed, "-", tells), func(t *testing.T) {
 			a, b, c, _ := lockers(t)
+			if tells {
+				useFormat6(a, b, c)
+			}
 			m := &lockModel{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, sites: []locker{a, b, c}, reached: reached}
 			for _, l := range m.sites {
 				l.Shrink(0)

@@ -58,6 +58,9 @@ const (
 	// awaitsAcks is for any other. The record would win over expiries that are still on their way,
 	// so it is due when all sites have acknowledged the start, and only if the snapshot is still listed.
 	awaitsAcks
+	// untold is a second row of a cover that awaitsAcks, until a Covered record names it. A replay judges
+	// no commit again, so a site that is rebuilt or new learns of the cover only from that record.
+	untold
 )
 
 func (t *lockTerm) covers(stage uint64) table.Key {
@@ -164,8 +167,41 @@ func (u *update) coverBy(t *lockTerm, s *stored) {
 		return
 	}
 	kv.Store(u.tx, t.covers(stage).ID(s.id), l)
+	if stage == awaitsAcks && formats.Highest(u.tx) >= 6 { // No site takes the record ahead of that format's mark.
+		u.tx.Set(t.covers(untold).ID(s.id), nil)
+	}
 	u.enforceCovers(s.id)
 	u.coversChanged = true
+}
+
+// applyCovered takes on the covers that a Covered record names. They need no second such record.
+func (u *update) applyCovered(r *record.Record) {
+	t, stands := kv.Load[lockTerm](u.tx, table.LockTerms.Key().Dot(r.Body.Covered.Start))
+	if !stands || r.At.Log == u.Log {
+		return
+	}
+	for _, id := range r.Body.Covered.Snapshots {
+		if s := load(u.tx, id); s != nil {
+			u.coverBy(&t, s)
+			u.tx.Delete(t.covers(untold).ID(id))
+		}
+	}
+}
+
+// dropSettledCovers is for a snapshot that has just got a new life. A replay settles no cover before its end, so it must drop
+// one that the other sites have settled: by recording the lock, or because the snapshot had expired when all had acknowledged the start.
+func (u *update) dropSettledCovers(s *stored) {
+	if l, _ := loadLock(u.tx, s.id); l.CoveredMillis == 0 {
+		return
+	}
+	wasExpired := !slices.ContainsFunc(s.Lives[:len(s.Lives)-1], func(l life) bool { return !l.expired() })
+	for _, t := range lockTerms(u.tx) {
+		cover, covered := kv.Load[record.Lock](u.tx, t.covers(awaitsAcks).ID(s.id))
+		if covered && (!u.lacksLock(s, cover.Length) || wasExpired && u.acknowledgedByOthers(u.tx, t.Start)) {
+			u.tx.Delete(t.covers(awaitsAcks).ID(s.id))
+		}
+	}
+	u.enforceCovers(s.id)
 }
 
 // defendCovers is for an unexpired snapshot, of which an expiry has arrived. An author that had heard of a term's start did
@@ -218,10 +254,15 @@ func (c *rules) acknowledgedByOthers(r kv.Reader, at record.Dot) bool {
 	return !slices.ContainsFunc(c.Mesh.Agreement(r).Lacking(at), func(site string) bool { return site != c.Site })
 }
 
-// dueCovers yields the covers that can be settled. In a replay none can, since later records may free their snapshots.
+// mayRecordCovers reports whether there are covers, and this site may write of them. In a replay it may not, since later records may free their snapshots.
+func (c *rules) mayRecordCovers(r kv.Reader) bool {
+	return !isEmpty(r, table.Covers.Key()) && !table.LoadRebuild(r).Replaying() && c.Mesh.MaySpeak(r) == nil
+}
+
+// dueCovers yields the covers that can be settled.
 func (c *rules) dueCovers(r kv.Reader) iter.Seq2[[]byte, []byte] {
 	return func(yield func(k, v []byte) bool) {
-		if isEmpty(r, table.Covers.Key()) || table.LoadRebuild(r).Replaying() || c.Mesh.MaySpeak(r) != nil {
+		if !c.mayRecordCovers(r) {
 			return
 		}
 		due := []table.Key{table.Covers.Key().Number(revives)}
@@ -240,11 +281,31 @@ func (c *rules) dueCovers(r kv.Reader) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func (c *rules) hasDueCovers(r kv.Reader) bool { return len(table.Take(c.dueCovers(r), 1)) > 0 }
+// hasDueCovers reports whether settleCovers has a cover to settle or to tell of.
+func (c *rules) hasDueCovers(r kv.Reader) bool {
+	return len(table.Take(c.dueCovers(r), 1)) > 0 || c.mayRecordCovers(r) && !isEmpty(r, table.Covers.Key().Number(untold))
+}
+
+// tellCovers names a batch of a term's untold covers in a record, if they still await acknowledgements.
+func (u *update) tellCovers(t *lockTerm) {
+	if !u.mayRecordCovers(u.tx) {
+		return
+	}
+	var ids []record.ID
+	for _, row := range table.Take(t.covers(untold).All(u.tx), u.limits.batch) {
+		u.tx.Delete(row.Key)
+		if _, covered := u.tx.Get(t.covers(awaitsAcks).ID(table.LastID(row.Key))); covered {
+			ids = append(ids, table.LastID(row.Key))
+		}
+	}
+	if len(ids) > 0 {
+		u.append(record.Body{Covered: &record.Covered{Start: t.Start, Snapshots: ids}})
+	}
+}
 
 func isEmpty(r kv.Reader, rows table.Key) bool { return len(table.Take(rows.All(r), 1)) == 0 }
 
-// settleCovers records a batch of the covers that are due, or drops them, and drops the terms that can cover no more.
+// settleCovers records a batch of the covers that are due, or drops them. It tells of the others, and drops the terms that can cover no more.
 func (u *update) settleCovers() {
 	for _, row := range table.Take(u.dueCovers(u.tx), u.limits.batch) {
 		u.tx.Delete(row.Key)
@@ -259,7 +320,9 @@ func (u *update) settleCovers() {
 		u.enforceCovers(s.id)
 	}
 	for _, t := range lockTerms(u.tx) {
-		if t.ended() && isEmpty(u.tx, t.covers(revives)) && isEmpty(u.tx, t.covers(awaitsAcks)) && u.acknowledgedByOthers(u.tx, t.End) {
+		u.tellCovers(t)
+		hasRows := func(stage uint64) bool { return !isEmpty(u.tx, t.covers(stage)) }
+		if t.ended() && !slices.ContainsFunc([]uint64{revives, awaitsAcks, untold}, hasRows) && u.acknowledgedByOthers(u.tx, t.End) {
 			u.tx.Delete(t.key())
 		}
 	}

@@ -318,6 +318,54 @@ func TestALockThatAwaitsItsRecordWinsOverAForgetAtARebuiltSite(t *testing.T) {
 	expectLock(id, 10, a, b, c)
 }
 
+// useFormat6 has the sites use that format between them.
+func useFormat6(sites ...locker) {
+	for _, l := range sites {
+		if err := formats.Use(l.Log, l.Disk, 6); err != nil {
+			l.t.Fatal(err)
+		}
+	}
+	converge(sites...)
+}
+
+func TestARebuiltSiteEnforcesALockThatAwaitsItsRecord(t *testing.T) {
+	a, b, c, _ := lockers(t)
+	useFormat6(a, b, c)
+	b.sets(10, 5)
+	id := a.commit("web")
+	converge(a, b)
+	for _, l := range []locker{a, b} { // In the end no site is left that has judged the commit.
+		l.StartOn(kv.NewMemory())
+		converge(a, b)
+		expectLock(id, 10, a, b)
+		if err := l.Lives.Forget(l.Disk, id); err == nil {
+			t.Errorf("site %s forgets the snapshot", l.Catalog.Site)
+		}
+	}
+	converge(a, b, c)
+	expectLock(id, 10, a, b, c)
+}
+
+func TestAReplayRevivesNoCoverThatWasDropped(t *testing.T) {
+	a, b, c, _ := lockers(t)
+	useFormat6(a, b, c)
+	id := a.commit("web")
+	converge(a, c)
+	b.sets(10, 5)
+	converge(a, b)
+	if err := c.Lives.Forget(c.Disk, id); err != nil {
+		t.Fatal(err)
+	}
+	converge(a, b, c)
+	if err := a.Lives.Undelete(a.Disk, id); err != nil {
+		t.Fatal(err)
+	}
+	converge(a, b, c)
+	b.StartOn(kv.NewMemory())
+	converge(a, b, c)
+	expectLock(id, 0, a, b, c)
+}
+
 func TestAPolicyOfFormat6DropsTheValuesThatAnEarlierOneRemembered(t *testing.T) {
 	a, _, _, _ := lockers(t)
 	for hour := range 5 {

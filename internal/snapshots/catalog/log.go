@@ -162,12 +162,14 @@ func (u *update) apply(r *record.Record) {
 	case b.Unlisted != nil:
 		u.applyClaims(r, b.Unlisted, false)
 	case b.Verdicts != nil:
-		u.applyVerdicts(b.Verdicts)
+		u.applyVerdicts(b.Verdicts, r.At.Log != u.Log)
 	case b.Expire != nil:
 		u.applyExpire(r)
 		u.forgetStandIns(r)
 	case b.Revive != nil:
 		u.applyRevive(r)
+	case b.Covered != nil:
+		u.applyCovered(r)
 	case b.Unhold != nil:
 		u.applyUnhold(b.Unhold)
 	case b.Release != nil:

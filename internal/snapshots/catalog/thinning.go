@@ -33,10 +33,18 @@ type Thinning struct {
 	Displaced []Displacement
 	// Ended are past an age limit.
 	Ended []record.ID `cbor:",omitzero" format:"6"`
+	// Past are those of both kinds that are past their limits.
+	Past []Past `cbor:",omitzero" format:"6"`
 	// Date, in Unix seconds, is for the audit log. Without one there is no entry.
 	Date int64 `cbor:",omitzero" format:"6"`
 	// Kept are the snapshots that it counts on.
 	Kept []record.ID
+}
+
+// Past is a snapshot that is past its limits, and its record.Expiry's Age.
+type Past struct {
+	ID  record.ID
+	Age uint32
 }
 
 // Thin is DisplaceKnowing for a Thinning. Two of those that are made apart may each expire what the other counts on.
@@ -68,7 +76,11 @@ func (lv *Lives) Thin(tx kv.Tx, t Thinning) (record.Vector, error) {
 			t.Knew = ledger.Vector(tx)
 		}
 	}
-	lv.DisplaceKnowing(tx, t.Knew, t.Displaced)
-	lv.EndKnowing(tx, t.Knew, t.Ended)
+	ages := map[record.ID]uint32{}
+	for _, past := range t.Past {
+		ages[past.ID] = past.Age
+	}
+	lv.displace(tx, t.Knew, t.Displaced, ages)
+	lv.endAged(tx, t.Knew, t.Ended, ages)
 	return t.Knew, nil
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -59,19 +60,29 @@ func (u *update) announceVerdicts(judgements []record.Judgement) {
 	}
 }
 
-// applyVerdicts merges each verdict with those that other sites have reached meanwhile.
-func (u *update) applyVerdicts(judgements []record.Judgement) {
+// applyVerdicts merges each verdict with those that other sites have reached meanwhile. foreign says that they are from another log.
+func (u *update) applyVerdicts(judgements []record.Judgement, foreign bool) {
 	for _, j := range judgements {
 		if s := load(u.tx, j.ID); s != nil && (j.Verdict.Judged || j.Verdict.Round > 0) {
-			kv.Store(u.tx, table.Verdicts.Key().ID(s.id), new(verdictOf(u.tx, s).Merge(j.Verdict)))
+			old := verdictOf(u.tx, s)
+			merged := old.Merge(j.Verdict)
+			if foreign && kv.Format(u.tx) >= 6 && revived(u.tx, s) && !bytes.Equal(kv.Encode(old), kv.Encode(merged)) {
+				u.revived = append(u.revived, s.id)
+			}
+			kv.Store(u.tx, table.Verdicts.Key().ID(s.id), &merged)
 			u.tx.Delete(place(table.UnjudgedIndex, &s.snapshot, s.id))
 			u.indexUnjudged(s)
 		}
 	}
 }
 
-// restateVerdicts repeats the verdicts on snapshots that have a new life. A site that has
-// freed one, or that hears of it only from that life, has no use of the earlier records.
+// revived reports whether a snapshot has a life that is not its commit's.
+func revived(r kv.Reader, s *stored) bool {
+	return slices.ContainsFunc(s.Lives, func(l life) bool { return !ledger.IsCommit(r, l.Born) })
+}
+
+// restateVerdicts repeats the verdict on a snapshot that has a new life, whichever of the two arrived last.
+// A site that has freed the snapshot, or that hears of it only from that life, has no use of the earlier records.
 func (u *update) restateVerdicts() {
 	var known []record.Judgement
 	for _, id := range with(u.revived) {

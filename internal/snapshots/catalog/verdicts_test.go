@@ -1,9 +1,11 @@
 package catalog_test
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -66,5 +68,33 @@ func TestManyLargeVerdictsReachAnotherSite(t *testing.T) {
 	})
 	if e, _ := b.Snapshots.Lookup(b.disk, id); err != nil || !slices.Equal(e.Verdict.Keeps, want.Keeps) {
 		t.Errorf("the other site keeps %d snapshots: %v", len(e.Verdict.Keeps), err)
+	}
+}
+
+func TestAVerdictThatFollowsAnUndeleteReachesTheSitesThatHadFreedTheSnapshot(t *testing.T) {
+	a, b, c, _ := lockers(t)
+	id := a.commit("web")
+	converge(a, b, c)
+	c.Listings.List(c.Disk, id)
+	converge(a, b, c)
+	a.Listings.Judge(a.Disk, record.Judgement{ID: id, Verdict: record.Verdict{Judged: true, Flaws: record.Rewritten}})
+	err := errors.Join(c.Lives.Undelete(c.Disk, id), a.Lives.Forget(a.Disk, id), a.Mesh.Retire(a.Log, a.Disk, "c"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	converge(a, b)
+	for _, l := range []locker{a, b} {
+		l.Trash.Tick(l.Disk, time.Hour)
+		l.Trash.Release(l.Disk, l.Trash.Due(l.Disk, 0), 0)
+	}
+	converge(a, b)
+	if _, known := a.Snapshots.Lookup(a.Disk, id); known {
+		t.Fatal("site a has not freed the snapshot")
+	}
+	converge(a, b, c)
+	for _, l := range []locker{a, b, c} {
+		if v := l.entry(id).Verdict; v.Flaws != record.Rewritten {
+			t.Errorf("site %s has the verdict %+v", l.Catalog.Site, v)
+		}
 	}
 }
