@@ -3,8 +3,10 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 )
 
@@ -28,6 +30,9 @@ func TestSitesWhoseClocksDifferGrantOneQuota(t *testing.T) {
 
 	setClock("-48h")
 	w.run(wrong, append(w.folder("web", 4), "--wait-for", "all")...)
+	if !slices.ContainsFunc(w.usage(right), func(u api.HostUsage) bool { return u.Host == "web" && u.AddedBytes >= 4<<20 }) {
+		t.Errorf("usage lacks the backup that the quota counts: %+v", w.usage(right))
+	}
 	w.refused(right, `quota "all"`, w.folder("web", 4)...)
 	w.run(right, append(w.folder("mail", 4), "--wait-for", "all")...)
 	w.refused(wrong, `quota "all"`, w.folder("mail", 4)...)

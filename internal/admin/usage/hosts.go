@@ -51,14 +51,23 @@ func (s *Service) usage(ctx context.Context, req *api.UsageRequest) (*[]api.Host
 	if err != nil {
 		return nil, err
 	}
+	contacts, err := s.Gossip.LeaderContacts(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var all []api.HostUsage
-	s.Group.Look(func(r kv.Reader) { all = s.Fleet.Measure(s.Catalog, r, clock.Now(), unsaved) })
+	s.Group.Look(func(r kv.Reader) { all = s.Fleet.measure(s.Catalog, r, clock.Now(), unsaved, clocksOf(contacts)) })
 	all = slices.DeleteFunc(all, func(u api.HostUsage) bool { return !glob.Match(pattern, u.Host) || !rpc.Caller(ctx).Sees(u.Host) })
 	return &all, nil
 }
 
-// Measure returns every host's usage, the largest first.
+// Measure returns every host's usage, the largest first. It takes each backup's date as it is, and so reads no snapshot.
 func (f *Fleet) Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]Unlisted) []api.HostUsage {
+	return f.measure(c, r, now, unsaved, nil)
+}
+
+// measure is Measure that dates each backup as a quota does, unless others is nil.
+func (f *Fleet) measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]Unlisted, others clocks) []api.HostUsage {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.update(c, r, now, 0)
@@ -66,8 +75,13 @@ func (f *Fleet) Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved 
 	names := slices.AppendSeq(slices.Collect(maps.Keys(wouldFree)), maps.Keys(unsaved))
 	slices.Sort(names)
 	all, limits, placed, total := []api.HostUsage{}, loadQuotas(r), c.Mesh.Placement(r), uint64(0)
+	ran := c.Trash.Elapsed(r)
 	for _, host := range slices.Compact(names) {
-		u, _ := measureHost(f.costs.Values[host].recent, now, unsaved[host])
+		costs := f.costs.Values[host].recent
+		if others != nil {
+			costs = others.redated(r, host, costs, now, ran)
+		}
+		u, _ := measureHost(costs, now, unsaved[host])
 		copies := max(len(placed.Keepers(host)), 1) - 1
 		u.Host, u.WANBytes, u.WouldFreeBytes = host, u.WANBytes*uint64(copies), wouldFree[host]
 		if quota := limits.of(host); quota != nil {

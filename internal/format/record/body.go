@@ -44,6 +44,8 @@ type Body struct {
 
 	// Added may accompany Commit.
 	Added *Added `cbor:"16,keyasint,omitempty"`
+	// Ran may accompany Added. It is the author's running time, in seconds.
+	Ran uint32 `cbor:"26,keyasint,omitzero" format:"6"`
 	// Damaged may accompany Unlisted. The site has had these snapshots, and keeps what is left of them.
 	Damaged bool `cbor:"17,keyasint,omitempty"`
 	// ForGood may accompany Damaged. None of the site's nodes or disks was away, so the rest will not return there.

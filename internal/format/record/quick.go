@@ -172,6 +172,8 @@ func (r *Record) read(c *cursor.Cursor) {
 				j.ID.ReadQuickly(c)
 				j.Verdict.ReadQuickly(c)
 			})
+		case 26:
+			b.Ran = c.Uint32()
 		default:
 			c.Require(false)
 		}

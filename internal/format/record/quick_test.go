@@ -15,7 +15,7 @@ func TestWhatIsReadByHandIsWhatTheLibraryReads(t *testing.T) {
 	})
 	cursortest.Compare(t, library, (*Verdict).ReadQuickly, nil, func(v *Verdict) { v.Keeps = nil })
 	cursortest.Compare(t, library, (*Record).read, nil, func(r *Record) {
-		r.Body = Body{Commit: r.Body.Commit, Listed: r.Body.Listed, Added: r.Body.Added, Verdicts: r.Body.Verdicts}
+		r.Body = Body{Commit: r.Body.Commit, Listed: r.Body.Listed, Added: r.Body.Added, Ran: r.Body.Ran, Verdicts: r.Body.Verdicts}
 		for i := range r.Body.Verdicts {
 			r.Body.Verdicts[i].Verdict.Keeps = nil
 		}

@@ -27,6 +27,8 @@ type Contact struct {
 	RTT              time.Duration
 	// ClockAhead is how far the site's wall clock is ahead of this one's, to two seconds.
 	ClockAhead time.Duration
+	// Ran is the site's running time at its last answer, or zero.
+	Ran time.Duration `cbor:",omitzero"`
 	// Ahead is how far the site had got, at its last answer, in the logs where this one had not.
 	Ahead record.Vector
 	// Has is how far it had then got in this site's present log, and in those where the two differed.

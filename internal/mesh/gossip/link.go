@@ -41,6 +41,8 @@ type Reply struct {
 	Unreadable bool `cbor:"10,keyasint,omitzero"`
 	// Unsealed is Gossip.Unsealed at the receiver, in the same state as Progress.
 	Unsealed int `cbor:"11,keyasint,omitzero"`
+	// Ran is the running time of the receiver's site, in seconds.
+	Ran uint32 `cbor:"12,keyasint,omitzero"`
 }
 
 const (

@@ -344,6 +344,7 @@ func (p *peer) heard(done result) {
 		}
 		c.Leaderless = now.Sub(c.LastLed) > lostAfter
 		c.ClockAhead = time.Unix(done.reply.Now, 0).Sub(clock.Now()).Truncate(2 * time.Second)
+		c.Ran = time.Duration(done.reply.Ran) * time.Second
 	})
 }
 

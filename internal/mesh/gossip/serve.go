@@ -46,7 +46,7 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 	reply.Now, reply.NoLeader, reply.Unreadable = clock.Now().Unix(), !led, !g.Readable()
 	g.config.Group.Look(func(r kv.Reader) {
 		Answer(r, request, reply)
-		reply.Unsealed = g.Unsealed(r)
+		reply.Unsealed, reply.Ran = g.Unsealed(r), uint32(g.config.Catalog.Trash.Elapsed(r)/time.Second)
 	})
 	g.awaitDisks(ctx, reply.Pulled)
 	return reply, ctx.Err()

@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // Cost is what a backup added to the site that took it. It is not part of the
@@ -49,6 +50,25 @@ func Costs(r kv.Reader, host string) iter.Seq[Cost] {
 func CostOf(r kv.Reader, e *Entry) Cost {
 	cost, _ := kv.Load[Cost](r, costKey(&stored{id: e.ID, snapshot: e.Snapshot}))
 	return cost
+}
+
+// Origin is where and when a backup was committed, by counts of time that no wrong clock can change.
+type Origin struct {
+	Site string
+	// Ran is that site's running time at the commit, or zero. Arrived is this site's when it heard of it.
+	Ran, Arrived time.Duration
+}
+
+// OriginOf returns that of a snapshot which has a Cost.
+func OriginOf(r kv.Reader, id record.ID) Origin {
+	s := load(r, id)
+	origin := Origin{Site: s.snapshot.Origin, Arrived: duration(s.Arrived)}
+	for _, l := range s.Lives {
+		for born := range ledger.Within(r, record.Span{Log: l.Born.Log, From: l.Born.Seq, To: l.Born.Seq}) {
+			origin.Ran = max(origin.Ran, time.Duration(born.Body.Ran)*time.Second)
+		}
+	}
+	return origin
 }
 
 // Oldest returns the first snapshot of a dataset that has not been freed, and what it added.

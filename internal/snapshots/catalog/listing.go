@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/changes"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
@@ -65,7 +66,9 @@ func (ls *Listings) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added recor
 	}
 	body := record.Body{Commit: encoded}
 	if added.Stored > 0 {
-		body.Added = &added
+		if body.Added = &added; formats.BetweenSites(tx) >= 6 {
+			body.Ran = uint32(duration(u.State.Elapsed) / time.Second)
+		}
 	}
 	u.append(body)
 	u.finish()
