@@ -63,6 +63,17 @@ Setting the policy again by program was not built, since that would undo a remov
 A site that is rebuilt while a lock awaits its record does not know of that lock, since a replay judges nothing. It let an administrator forget the snapshot, and the other sites then dropped their locks, as if the expiry had been made apart.
 But its acknowledgements show that it had heard of the policy. So such an expiry now makes the lock's record due at once, which brings the snapshot back.
 
+That kept the data, but the site still showed no lock, and `forget` exited 0. These were weighed:
+
+| Option | Result |
+|---|---|
+| A replay judges the commits of a policy that some site has yet to acknowledge | Not built. Whether a rolled-back author had listed a backup depends on the order of arrival, so a replay could lock all backups since its copy was taken. |
+| The site refuses `forget` while any policy awaits an acknowledgement | Not built. It still shows no lock, and refuses for as long as a site is away. |
+| **A site names the snapshots that it covers in a record, which begins no life** | Chosen. Only sites with the history judge, and a replay takes their word. |
+
+A replay settles nothing before its end. So it drops a cover when the lock's record comes, or when a snapshot is undeleted that had expired by the time all sites had acknowledged the start. Without that, a rebuild locked such a snapshot.
+The model runs each history with and without these records, and 500 pass either way.
+
 ## What it costs
 
 - A policy also locks the backups that had not reached its site: those of one cut, or of the last seconds. A lock that was set by mistake and removed at once still binds all that a cut-off site makes until it hears of that.
@@ -70,5 +81,5 @@ But its acknowledgements show that it had heard of the policy. So such an expiry
 - The entry that brings a start reads every commit that its author lacked, and writes two rows for each that it covers. The signed records follow in batches of 1,000. With 12,000 commits it takes 0.8 s, on tables in memory and a busy machine (`BenchmarkAPolicyAfterACut`).
 - Every site may record the same lock, and each record starts the lock's running time again.
 - A lock that awaits its record binds until every site has answered, however short it is.
-- A site that is rebuilt while a lock awaits its record does not show it until the record comes.
+- A lock that awaits its record takes 34 bytes in a record of its own. Those are written only once all sites have format 6 on.
 - No code could go. A site's log has entries of format 5, and sites go by dates until all have format 6 on, so `lockdates.go` and `settings/dated.go` stay for those. A policy that is set after that uses neither.

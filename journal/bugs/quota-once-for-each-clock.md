@@ -10,9 +10,10 @@
 Counting from a backup's arrival would charge tonight for the backlog of a cut, and counting the nights of both clocks would charge it for an earlier night's backups. Both would refuse honest hosts, so neither was built.
 
 That fix alone made a clock that is set back mislead every site: its earlier nights counted as tonight, and tonight did not. So a backup that a site has known for over a night no longer counts, and one that is dated over a night ahead of its own site's clock goes by the judging site's.
-A site that was cut off, down or rebuilt may have known an old backup for less, and can then still charge for it.
+A site that was cut off, down or rebuilt may have known an old backup for less. So a commit also has its site's running time, and sites exchange theirs with their clocks. A backup after which its own site has run for a night no longer counts either.
+`usage` dates backups by the same function.
 
-**Test.** `TestSitesWhoseClocksDifferGrantOneQuota` and `TestAnotherSitesClockThatIsSetBackChangesNoNightsCost`.
+**Test.** `TestSitesWhoseClocksDifferGrantOneQuota`, `TestQuotaAndUsageCountTheSameNightWhateverTheClockSays` and `TestAnotherSitesClockThatIsSetBackChangesNoNightsCost`.
 
-**Cost.** While some clock differs by two seconds or more, one more read for each recent backup of the host.
-A new leader takes a site's clock for right until it has heard from it. A freed snapshot counts by the clock of the site that told of it. `usage` still shows saved backups by the clock of the site that is asked.
+**Cost.** Two more reads for each recent backup of the host, and up to seven bytes in each commit's record.
+A new leader takes a site's clock for right until it has heard from it. A freed snapshot counts by the clock of the site that told of it.
