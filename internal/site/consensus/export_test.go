@@ -80,3 +80,24 @@ func ReadFolder(fs vfs.FS, read func(r kv.Reader, applied Position)) error {
 	read(reader{d.db}, appliedOf(reader{d.db}).Index)
 	return d.db.Close()
 }
+
+// AppendsForAnswers has g, which leads, take answers to heartbeats from a follower that is away, so many in each message.
+// It returns how many appends with entries it has made for that follower meanwhile.
+func (g *Group) AppendsForAnswers(follower Member, messages, each int) (appends int, err error) {
+	r := g.replica()
+	answer := &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &follower.Run, To: &r.id}
+	var l *link
+	r.do(func() {
+		answer.Term, l = new(r.raft.BasicStatus().GetTerm()), r.link(follower.Run)
+		l.connected, l.sender, l.queue = true, nil, nil // So it queues all messages.
+		r.raft.ReportUnreachable(follower.Run)
+	})
+	for i := 0; i < messages && err == nil; i++ {
+		err = r.take(slices.Repeat([][]byte{marshal(answer)}, each))
+	}
+	r.do(func() {
+		appends = len(slices.DeleteFunc(l.queue, func(m *pb.Message) bool { return len(m.GetEntries()) == 0 }))
+		l.connected, l.queue = false, nil
+	})
+	return appends, err
+}

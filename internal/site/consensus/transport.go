@@ -56,6 +56,28 @@ type link struct {
 	acked entryID
 	// made is when the link was first needed, and heard when a message last came from that run.
 	made, heard time.Time
+	// appended is the entry after which the last append to that run began. repeated is when an append was last sent again, until it is acknowledged.
+	appended entryID
+	repeated time.Time
+}
+
+// noteAppend takes a message that Raft sends on the link.
+func (l *link) noteAppend(m *pb.Message) {
+	if m.GetType() != pb.MsgApp || len(m.GetEntries()) == 0 {
+		return
+	}
+	after := entryID{m.GetLogTerm(), m.GetIndex()}
+	if after == l.appended {
+		l.repeated = time.Now()
+	}
+	l.appended = after
+}
+
+// noteHeard takes a message from the link's run.
+func (l *link) noteHeard(m *pb.Message) {
+	if l.heard = time.Now(); m.GetType() == pb.MsgAppResp && !m.GetReject() && m.GetIndex() > l.appended.Index {
+		l.repeated = time.Time{}
+	}
 }
 
 // answers reports whether the run has answered lately, or has only just been called for the first time.
@@ -90,6 +112,7 @@ func (r *replica) link(run uint64) *link {
 
 func (r *replica) send(m *pb.Message) {
 	l := r.link(m.GetTo())
+	l.noteAppend(m)
 	switch {
 	case l.addr == "":
 		delete(r.links, m.GetTo())
@@ -186,9 +209,13 @@ func (g *Group) acceptFeed(o *opening) (rpc.Receiver, error) {
 
 func (r *replica) take(encoded [][]byte) error {
 	messages := make([]pb.Message, len(encoded))
+	lastAnswer := 0
 	for i := range messages {
 		if err := proto.Unmarshal(encoded[i], &messages[i]); err != nil {
 			return err
+		}
+		if messages[i].GetType() == pb.MsgHeartbeatResp {
+			lastAnswer = i
 		}
 	}
 	r.do(func() {
@@ -196,8 +223,14 @@ func (r *replica) take(encoded [][]byte) error {
 			if r.g.ignores(&messages[i]) {
 				continue
 			}
-			if l := r.links[messages[i].GetFrom()]; l != nil {
-				l.heard = time.Now()
+			l := r.links[messages[i].GetFrom()]
+			if l != nil {
+				l.noteHeard(&messages[i])
+			}
+			// Until a follower has acknowledged an append, Raft repeats that for each answer to a heartbeat. A node that returns answers one
+			// for every read that it has missed, and the leader would stand still for seconds. A later answer confirms the earlier ones' reads.
+			if messages[i].GetType() == pb.MsgHeartbeatResp && (i < lastAnswer || l != nil && time.Since(l.repeated) < tick) {
+				continue
 			}
 			if messages[i].GetFrom() == r.lead.Load() {
 				r.heard.Store(new(time.Now()))
