@@ -58,8 +58,12 @@ func (d *Dir) CreateUnnamed() *os.File {
 	if !hasProc() || !mayAdopt() {
 		return nil
 	}
-	f, _ := d.OpenFile(".", os.O_WRONLY|unix.O_TMPFILE)
-	return f
+	// OpenFile would add O_NONBLOCK, and Go would then offer each file to its poller, under a lock that all threads share.
+	fd, err := openat(d.fd, ".", os.O_WRONLY|unix.O_TMPFILE, 0o600)
+	if err != nil {
+		return nil
+	}
+	return os.NewFile(uintptr(fd), ".")
 }
 
 // IsQuickUnnamed reports whether CreateUnnamed and Adopt are known to beat a rename, even in a folder with few writers.
