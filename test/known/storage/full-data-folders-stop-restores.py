@@ -19,7 +19,7 @@ with cluster(sites=1, start=False) as c:
     done = threading.Event()
 
     def fill() -> None:
-        while not CONTROL and not done.wait(0.2):
+        while not CONTROL and not done.wait(0.05):
             for node in c.nodes:
                 with open(c.data(0, node) / "grown", "ab", buffering=0) as f:
                     try:
@@ -31,8 +31,8 @@ with cluster(sites=1, start=False) as c:
     filler.start()
     c.undo.callback(done.set)
     within(10, lambda: c.status(0).get("storage", {}).get("full"))
-    for night in range(12):
-        new = random_tree(c.work / "new", files=10_000, size=100, seed=night)
+    for night in range(45):
+        new = random_tree(c.work / "new", files=2_000, size=100, seed=night)
         reply = c.call(0, "backup", new, "--host", "db", timeout=60)
         shutil.rmtree(new)
         if not c.restores(0, snapshot, tree):
