@@ -33,7 +33,6 @@ type link struct {
 	pace time.Duration
 	// greeted is when greet was last called.
 	greeted time.Time
-	nextAt  time.Time
 }
 
 const (

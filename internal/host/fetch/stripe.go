@@ -1,13 +1,8 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"math"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -76,9 +71,6 @@ func (st *stripe) Get(ctx context.Context, names []chunk.Name) ([][]byte, error)
 	st.mu.Lock()
 	greetAll(ctx, st.links)
 	st.mu.Unlock()
-	if knob("WHOLE") == 1 {
-		return st.share(ctx, names), nil
-	}
 	return inParts(len(names), evenly(names), func(p *part) ([][]byte, error) { return st.share(ctx, p.names), nil })
 }
 
@@ -145,10 +137,6 @@ func (st *stripe) next(made []*request) (r *request, among int) {
 	}
 	l := st.links[r.site]
 	l.flying++
-	if l.flying > 1 && l.nextAt.After(r.began) {
-		r.began = l.nextAt
-	}
-	l.nextAt = r.began.Add(cmp.Or(l.pace, time.Duration(knob("FIRST"))*time.Millisecond) * time.Duration(knob("SPACE")) / 100)
 	return r, l.flying
 }
 
@@ -157,7 +145,7 @@ func (r *request) failed() bool { return r.ended && !r.ok }
 
 // best returns a request to the site that would answer first, of those that have not been asked. A stalled link comes last.
 func (st *stripe) best(made []*request) (best *request, soonest time.Duration) {
-	flying, bestRank, least := 0, 0, 0.0
+	flying, bestRank := 0, 0
 	for _, l := range st.links {
 		flying += l.flying
 	}
@@ -172,15 +160,7 @@ func (st *stripe) best(made []*request) (best *request, soonest time.Duration) {
 		} else if l.flying == 0 && flying >= probeAmong && len(made) == 0 {
 			rank = 0
 		}
-		cost := float64(expected)
-		if knob("RULE") == 1 && len(made) == 0 {
-			cost /= float64(max(roundTrip, time.Millisecond))
-		}
-		if knob("RULE") == 2 && len(made) == 0 {
-			cost /= math.Pow(float64(max(roundTrip, time.Millisecond)), 1.5)
-		}
-		if best == nil || rank < bestRank || rank == bestRank && cost < least {
-			least = cost
+		if best == nil || rank < bestRank || rank == bestRank && expected < soonest {
 			best, soonest, bestRank = &request{site: i, began: time.Now(), roundTrip: roundTrip}, expected, rank
 		}
 	}
@@ -193,7 +173,6 @@ func (st *stripe) run(ctx context.Context, r *request, among int, names []chunk.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // It keeps the reader's place.
 	defer cancel()
 	defer context.AfterFunc(st.lifetime, cancel)()
-	time.Sleep(time.Until(r.began))
 	data, ok := st.ask(ctx, r.site, names)
 	whole := ok && !slices.ContainsFunc(data, func(chunk []byte) bool { return chunk == nil })
 	st.mu.Lock()
@@ -201,21 +180,9 @@ func (st *stripe) run(ctx context.Context, r *request, among int, names []chunk.
 	r.data, r.ok, r.ended = data, whole, true
 	l := st.links[r.site]
 	l.flying, l.stalled = l.flying-1, false
-	if trace != nil {
-		n := 0
-		for _, d := range data {
-			n += len(d)
-		}
-		fmt.Fprintln(trace, r.roundTrip.Milliseconds(), r.began.Sub(t0).Milliseconds(), time.Since(t0).Milliseconds(), among, n)
-	}
 	if whole {
 		l.learn(time.Since(r.began)-r.roundTrip, among)
 	} else if ok { // A damaged site may be quick to say so, which must not win it the next shares.
 		l.learn(time.Second, 1)
 	}
 }
-
-var t0 = time.Now()
-var trace = func() *os.File { f, _ := os.Create(os.Getenv("TRACE")); return f }()
-
-func knob(s string) int { n, _ := strconv.Atoi(os.Getenv(s)); return n }
