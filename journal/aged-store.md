@@ -107,6 +107,20 @@ I erased one of a node's two disks under the running node, beside a night and a 
 
 **The node recorded its missing shards at only about 200 a second,** since that too is bulk work. At that rate its 1.4 million take two hours. `status` warned of the disk, but counted too few damaged packs meanwhile, and repair can't begin on a pack that is not recorded. One entry for a whole disk would end that.
 
+**That was not built.** A shard is bad in its pack's row, and the packs are counted and listed by which of their shards are bad. So such an entry would still have to change every row, or every reader of the table would need a second rule.
+Recording also stays ahead of repair, which rebuilds about 70 shards a second at 134 MB/s. What waits is the count in `status`, and [collection's drops](lost-disk.md#what-remains).
+
+A bad shard takes the applier 59 µs in a table of 300,000 packs (`BenchmarkLostDisk`, profiled), over half of it to find the row. With bulk work's two thirds of the applier, the limit is 11,000 a second.
+I expected that 200 a second meant entries of the least size, 32, and that a larger least size would mend it. I tried that on three nodes with 200,000 packs on three busy cores, beside writers that add packs without a pause. Each figure is a run of 4 s.
+
+| Least size | Shards a second, beside 16 writers | Their median write, ms | Shards a second, beside 512 writers |
+|---|---|---|---|
+| 32, which is kept | 1,940; 1,810 | 146; 17 | 1,370; 1,240 |
+| 128 | 2,320; 1,670 | 217; 68 | 750; 1,400 |
+| 256 | 2,440; 3,350 | 294; 139 | 1,400; 1,820 |
+
+Entries already grow to a hundred shards or more there, and a larger least size mostly delays the writers. The rate of 200 did not show at this size, so its cause is not established.
+
 Five minutes after the loss, `status` went from no packs with one spare to 356,000 in one step, while those with two stayed as many. I did not find out why.
 
 ## A stall of two minutes

@@ -68,7 +68,7 @@ At a cut-off leader's own address, the longest wait for a 503 is 2.3 s, and 2.2 
 
 The limit grows by twice any silence that has lately passed, as a node's does. A host with one site waits as before, but the error names the cause.
 
-A backup of 6 MB whose site fell silent was saved at the next site 8.0 s later. One whose link fell to 0.5 Mbit/s with a queue of 4 s stayed, and took 77 s. Each is one run. Restores share the code, and were not timed.
+A backup of 6 MB whose site fell silent was saved at the next site 8.0 s later. One whose link fell to 0.5 Mbit/s with a queue of 4 s stayed, and took 77 s. Each is one run. Restores share the code, and [take as long](restore-from-all-sites.md#a-silent-site).
 
 A node that lets a command down is now remembered in the host's cache for an hour. Later commands take it last, and ping it in the background.
 With a silent leader, the median command of `test/grey-failures/run` fell from 1.03 s to 0.27 s, though the machine's load rose from 100 to 450.

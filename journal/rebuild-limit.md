@@ -19,6 +19,16 @@ A gigabyte now takes 82 s of spindles: 45 to move bytes, 21 to seek for reads, 7
 An average of 2.9 MB fits runs of about two and a half neighbouring shards. Uncut, those would give about 157 MB/s, and 180 would also need nearly no idle time. All this is computed.
 
 The commit 615161cb, "Let a quiet spindle move 16 MiB at a time for upkeep", has longer slices for a disk on which nobody has waited for 2 s, and `meshvault-lab rebuild --largest-operation` to lift the cut.
-**It was never measured,** since the machine's load was over 500, and so it was taken back. It costs the first reader of such a disk up to 0.2 s. A real disk does not seek between consecutive requests, so it should gain less there than in the model.
+It was taken back. It costs the first reader of such a disk up to 0.2 s. A real disk does not seek between consecutive requests, so it should gain less there than in the model.
+
+These are single runs of `meshvault-lab rebuild --fill 6144 --slow 3 --seed 811` on three busy cores. So small a store is never steady, and the nodes' timers were not stretched, so the counts are the figures to trust. Every restore was right.
+
+| | Reads | MB a read | MB/s | Computed without idle time, and without seeks for writes or syncs |
+|---|---|---|---|---|
+| Slices of 4 MiB | 2,672 | 2.35 | 86 | 147 |
+| Slices of 16 MiB, and the lab cuts at 16 | 2,362 | 2.64 | 98 | 156 |
+
+**Longer slices save a ninth of the reads, and 180 MB/s stays out of reach even if writes cost no seek.** What stands in the way is where shards lie: a read joins only the wanted shards that are neighbours on a disk, and those are few.
+Reads would have to average 4 MB even then, on disks that never idle. That needs larger shards, or the same holders for consecutive packs, and neither helps the data that is already stored.
 
 Beside backups, each of a backup's four disk operations waits behind a slice of 29 ms. The lab's backups last 0.28 s, so 1.2x leaves them 14 ms for each, or slices of about 1 MB. The limit is then 95 MB/s, so with backups that short the two targets exclude each other.

@@ -42,7 +42,7 @@ A modelled link has neither effect: there the first version was within 2% of the
 
 At a load of 430 to 530, with 700 MB, three further ideas were lost in the noise, and none was committed. The kept version took 13.9 and 18.1 s there.
 Favouring the long links by three or five round trips gave 13.3 to 13.7 s. Taking two round trips or more for a request's base time gave 14.2 to 19.6 s.
-The traces still show the long links short of requests for seconds at a time: the pace of a link with few requests is overestimated, and so it gets few. That is the place to look next.
+The traces still show the long links short of requests for seconds at a time: the pace of a link with few requests is overestimated, and so it gets few.
 
 ## Results
 
@@ -55,4 +55,37 @@ The traces still show the long links short of requests for seconds at a time: th
 | And the quickest link is cut after 2 s | 24.3 s, on a link that was not cut | 15.4 s | 8.0 s |
 
 **The aim of 1.3 times the bound is missed at these sizes:** 2.45 at 400 MB, and 1.78 at 800 MB. The first data is asked for after 2.3 s, which go to connecting, finding the snapshot and its manifest, and slow start takes
-over a second more. From then on the run of 800 MB carried about 80 MB/s, or 1.25 times the bound. The manual's time for 5 TB is computed from that rate. No long restore was timed.
+over a second more. From then on the run of 800 MB carried about 80 MB/s, or 1.25 times the bound.
+
+## What stands in the way
+
+These runs shared three cores with other tests.
+
+| MB | Seconds | Over the bound |
+|---|---|---|
+| 800 | 14.1, 14.4 | 1.77, 1.81 |
+| 1,200 | 20.0, 19.4, 19.6 | 1.61 to 1.66 |
+| 3,000 | 42.7 | 1.42 |
+
+That is 4 s, and then 77 MB/s, or 1.29 times the bound. The manual's time for 5 TB is computed from that rate. **So the aim is missed at every size that was run,** and a long restore would at best just meet it.
+
+- **The start.** In a trace, the first request for data leaves after 2.2 s, and its answer comes at 3.2 s. Headers take a twentieth of the links. So 800 MB take 1.33 times their bound even if the links are full from the first request on.
+- **The links are about 80% full.** A megabyte's request takes 0.85 to 1.0 s at the median. On the two long links, a tenth of them take over 1.9 s, and the slowest 2.7 to 4.6 s. A batch holds its memory until its slower half has come.
+  Up to 80 connections have 80 MiB on their way, where the links and their queues hold 40 MB, so losses are the likely cause. They were not counted. The host has 211 of its 256 MB in use, so it can't ask for much more.
+
+The commit "Try other ways to share a restore among links, with a trace of its requests" has these rivals. Each is one run of 1,200 MB.
+
+| | Seconds |
+|---|---|
+| The kept design | 19.4 to 20.0 |
+| Each link gets requests by its rate times its round trip; times that to the power of 1.5 | 20.8; 20.6 |
+| The first of those, with whole batches | 18.9 |
+| A link's requests begin 0.6 of its pace apart; 0.9 | 20.9; 20.4 |
+| At 0.9, and by rate times round trip; with whole batches too | 22.3; 21.8 |
+
+**Two wrong guesses.** I expected that the long links only lacked requests. They got more, and each took longer. I then expected that requests which begin together end together, and leave the link empty for a round trip. Spacing them gained nothing.
+None was kept, since the one gain is within the noise. What was not built is a few connections for each link that carry many requests at once.
+
+## A silent site
+
+A restore of 6 MB whose own site fell silent after 4 s ended from the next site 7.0 and 7.1 s later, with the right files. That is the set-up of `test/fixed/run clients/backup-stays`, whose backup ended 7.2 s after the fault.

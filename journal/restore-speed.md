@@ -87,6 +87,23 @@ The walk also runs ahead of the planner, by about 25,000 files. Before, the queu
 **That is far from twice the speed.** The wall times show only the load, so the gain of walking ahead is unmeasured, and neither restic nor 500,000 files were timed.
 What remains is spread thin: making the file 15%, expanding and hashing 16%, writing 8%, metadata 7%, the walk 5%, and Go's `os.File` 5%.
 
+## The floor of small files
+
+These are 500,000 files of 2 kB into tmpfs, on three cores that the host shared with three nodes and with other tests.
+
+| | Wall time, s | The host's processor time, s | The nodes' |
+|---|---|---|---|
+| A C program that only makes, writes and dates the files, in two runs | 1.3, 1.5 | 3.4, 4.2 | |
+| It makes them without a name and links them, with a restore's system calls | 1.8, 2.5 | 4.7, 7.2 | |
+| Release 0.5, in one run | 8.4 | 15.2 | 7.5 |
+| Now, in the next run | 8.9 | 14.7 | 9.6 |
+
+**So on few cores a restore is no faster than in release 0.5, and twice that speed is missed.** It would have to take 11 s of processor time in all. The host's system calls take 6.6 s, which is about their floor, and expanding and hashing take 2.1 s.
+That leaves 2.6 s for what now takes 15: all of the site's work, the manifest, TLS and Go's runtime. No single part of that is large. The largest is at the site, which spends 27% of its time on expanding blocks of which a request wants only a part, and on hashing their chunks.
+With many cores no restore can be quicker than its walk, which takes 0.9 s on one thread.
+
+Unnamed files were opened with `O_NONBLOCK`, so Go offered each to its poller. That was 2% of the host's profile, and is gone. Three alternating runs did not show it: 12.2, 15.7 and 14.6 s of the host's processor time before, and 13.2, 15.0 and 14.1 after.
+
 ## What is left
 
 - The site's time for a gigabyte is 3.0 s or more, and the target is 1.8 s. Ingest was only profiled: system calls take 36%, AES 15%, checking the upload 17% and copies 8%.

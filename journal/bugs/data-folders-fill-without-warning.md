@@ -12,6 +12,6 @@ Setting more aside was not built. Compactions don't get that space, so the log w
 
 **Test.** `storage/data-folders-fill-without-warning`.
 
-**Still open.** In `storage/full-data-folders-stop-restores`, other files take every free byte five times a second. Restores stopped after six backups. With the fix they outlasted all twelve at first, but stopped after eight in a slower run, so that script is now a known issue's, with the same workload.
+**Still open.** In `storage/full-data-folders-stop-restores`, other files take every free byte five times a second. Restores stopped after six backups. With the fix they outlasted all twelve at first, but stopped after eight in a slower run, so that script is now a known issue's. It mostly outlasted its twelve backups, so it now makes up to 45 smaller ones, and takes the free bytes twenty times a second. In two such runs restores stopped after 22.
 
 **Cost.** A site whose data folders are 98% full refuses backups that it might have taken.
