@@ -59,11 +59,14 @@ type Service struct {
 	checking chan struct{}
 	// editTimes are of the uploads that have Edits, which take other work.
 	uploadTimes, editTimes padding.Times
+	runs                   runs
 }
 
 // New returns a node's Service.
 func New(c Config) *Service {
-	return &Service{Config: c, signer: c.Credentials.Secret("receipt"), checking: make(chan struct{}, mostChecks)}
+	in := &Service{Config: c, signer: c.Credentials.Secret("receipt"), checking: make(chan struct{}, mostChecks)}
+	in.runs.byID.Limit = keptRuns
+	return in
 }
 
 // maxDateAhead allows for a date that was written in another time zone.
