@@ -110,8 +110,9 @@ func (v *Verifier) sessionOf(o *walkOrder) *session {
 	defer v.mu.Unlock()
 	if s := v.sessions[o.Depth]; s == nil || s.id != o.Session {
 		v.sessions[o.Depth] = &session{id: o.Session, memo: treewalk.NewMemo()}
-		if !o.Urgent {
+		if !o.Urgent { // Only an operator's check is not urgent, and that operator waits.
 			v.sessions[o.Depth].pacer = pace.NewPacer(v.Store.Activity.Busy)
+			v.sessions[o.Depth].pacer.Hurry()
 		}
 	}
 	return v.sessions[o.Depth]
