@@ -33,6 +33,7 @@ func newCheckQueues() (queues [checkKinds]checkQueue) {
 	for i := range queues {
 		queues[i] = checkQueue{heap[*Transfer]{less: func(a, b *Transfer) bool { return a.Bytes < b.Bytes }}, 256}
 	}
+	queues[historyCheck].room = maxFilling * smallPerSlot // Most of a check's time is its wait for a flush, or for the listing.
 	return queues
 }
 

@@ -17,8 +17,9 @@ const (
 	// missed snapshots waits until none of any dataset has come for settleTime, or formingTime has passed.
 	settleTime, formingTime = 400 * time.Millisecond, 3 * time.Second
 	// maxFilling bounds the superseded snapshots that are fetched at once: enough
-	// to hide their round trips, and few enough that each ends soon.
-	maxFilling = 256
+	// to hide their round trips, and few enough that each ends soon. One that has added
+	// less than smallNeed is nearly all round trips, so smallPerSlot of those count as one.
+	maxFilling, smallPerSlot = 256, 4
 )
 
 // Dataset names a line of snapshots.
@@ -137,7 +138,7 @@ func (s *Scheduler) openSides(t *Transfer) {
 	if t.sides != nil {
 		s.gaps = append(s.gaps, t.sides...)
 		t.sides = nil
-		s.filling--
+		s.filling -= t.slotShare()
 	}
 }
 
@@ -172,9 +173,17 @@ func (s *Scheduler) openGap(d *dataset, arrived *Transfer) {
 	}
 }
 
+// slotShare is what the transfer counts in Scheduler.filling.
+func (t *Transfer) slotShare() int {
+	if t.Cost < smallNeed {
+		return 1
+	}
+	return smallPerSlot
+}
+
 // fillGaps starts the middle snapshots of gaps, as far as there is room. It shelves those that are stranded.
 func (s *Scheduler) fillGaps() {
-	for len(s.gaps) > 0 && s.filling < maxFilling {
+	for len(s.gaps) > 0 && s.filling < maxFilling*smallPerSlot {
 		gap := slices.DeleteFunc(s.gaps[0], func(t *Transfer) bool {
 			if t.stage == queued && t.of.newest != t && s.stranded(s.swept, t) {
 				t.stage = resting
@@ -189,7 +198,7 @@ func (s *Scheduler) fillGaps() {
 		middle := len(gap) / 2
 		t := gap[middle]
 		t.sides = [][]*Transfer{gap[middle+1:], gap[:middle:middle]}
-		s.filling++
+		s.filling += t.slotShare()
 		s.sequence++
 		t.sequence = s.sequence
 		s.reclass(t, history, 0)

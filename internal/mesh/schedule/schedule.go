@@ -77,7 +77,7 @@ type Scheduler struct {
 	shelved  orderedSet[*Transfer]
 	errands  set[*Transfer]
 	admitted *Transfer
-	// gaps are the stretches of history that wait for a start. filling counts those that have one.
+	// gaps are the stretches of history that wait for a start. filling sums the slotShare of the starts under way.
 	gaps    [][]*Transfer
 	filling int
 	round   round

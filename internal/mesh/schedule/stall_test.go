@@ -33,6 +33,9 @@ func TestASilentSiteHoldsUpNoHistoryOfTheOthers(t *testing.T) {
 			}
 		}
 		all := slices.Clone(m.snapshots)
+		for _, snap := range all {
+			snap.Cost = smallNeed // Each takes a whole slot.
+		}
 		m.publish(all...)
 		m.every(c.again, func() { m.publish(m.save(2, "0", m.data(1000))) })
 		within(t, name, m.runUntil(func() bool {
