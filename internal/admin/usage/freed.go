@@ -3,6 +3,7 @@ package usage
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -66,8 +67,13 @@ func (l *book) tellFreed(ctx context.Context) error {
 		}
 		return nil
 	})
+	// All sites free a snapshot at about the same time. Each takes an order of its own, and so leaves most to the others.
+	rand.Shuffle(len(untold), func(i, j int) { untold[i], untold[j] = untold[j], untold[i] })
 	for ; err == nil && len(untold) > 0; untold = untold[1:] {
-		err = l.Gossip.Set(ctx, freedTopic, untold[0].Key, untold[0].Value)
+		var told bool
+		if l.Group.Look(func(r kv.Reader) { _, told = settings.Get(r, freedTopic, untold[0].Key) }); !told {
+			err = l.Gossip.Set(ctx, freedTopic, untold[0].Key, untold[0].Value)
+		}
 	}
 	return err
 }

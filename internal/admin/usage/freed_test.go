@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -144,6 +145,32 @@ func TestWhatNoSnapshotAccountsForEndsAfterANight(t *testing.T) {
 			if got := *meshtest.Ask(s, api.Usage, api.UsageRequest{}); len(got) != hosts {
 				t.Errorf("%v after the backup: %+v", time.Since(snapshot.Time), got)
 			}
+		}
+	})
+}
+
+func TestSitesThatFreeManySnapshotsAtOnceShareTheTelling(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const count = 150
+		_, sites := meshtest.Start(t, meshtest.Options{Sites: 3, Idle: []string{"replicate"}})
+		s := sites[0]
+		var all api.IDs
+		for range count {
+			all.IDs = append(all.IDs, begin(t, s).save(1000).saved)
+		}
+		records := func() (sum uint64) {
+			time.Sleep(20 * time.Second)
+			s.View(func(r kv.Reader) {
+				for _, last := range ledger.Vector(r) {
+					sum += last
+				}
+			})
+			return sum
+		}
+		before := records()
+		meshtest.Ask(s, api.Forget, all)
+		if made := records() - before; made < count || made > 2*count {
+			t.Errorf("the sites made %d records for %d snapshots", made, count)
 		}
 	})
 }
