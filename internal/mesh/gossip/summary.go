@@ -107,20 +107,23 @@ type handshake struct {
 	rebuilding bool
 }
 
-// exchangeSummaries does so in both directions, page by page.
+// exchangeSummaries does so in both directions, page by page. No record crosses meanwhile, and each snapshot
+// that was freed within a night of its backup has left a setting. So the pages grow while they take little of the timeout.
 func (p *peer) exchangeSummaries(ctx context.Context, opened greeting, timeout time.Duration) (handshake, error) {
 	ours, theirs, reply := opened.sent.Inquiry, opened.answer.Inquiry, opened.answer
 	done := handshake{log: theirs.Log, rebuilding: ours.Rebuilding || theirs.Rebuilding}
-	for {
+	for doublings := uint(0); ; {
 		if err := p.learn(ctx, reply.Summary); err != nil {
 			return done, err
 		}
 		request := &Greeting{}
 		if ours != nil {
+			ours.Doublings = doublings
 			ours = ours.Continue(reply.Summary)
 			request.Inquiry = ours
 		}
 		if theirs != nil {
+			theirs.Doublings = doublings
 			p.config.Group.Look(func(r kv.Reader) { request.Summary = rebuild.Summarize(p.config.Catalog.Mesh, r, *theirs) })
 			theirs = theirs.Continue(request.Summary)
 		}
@@ -129,8 +132,14 @@ func (p *peer) exchangeSummaries(ctx context.Context, opened greeting, timeout t
 			return done, nil
 		}
 		var err error
+		began := time.Now()
 		if reply, err = opened.send(ctx, request, timeout); err != nil {
 			return done, err
+		}
+		if took := time.Since(began); took < timeout/4 {
+			doublings = min(doublings+1, rebuild.MaxDoublings)
+		} else if took > timeout/2 && doublings > 0 {
+			doublings--
 		}
 	}
 }

@@ -17,8 +17,12 @@ import (
 // present: who is in the mesh, and the value of each setting. Older records
 // cannot override those when they arrive, since their stamps are lower.
 
-// maxSummaryBytes bounds the settings in a page, but for the last.
-const maxSummaryBytes = 16 << 10
+const (
+	// pageBytes bounds the settings in a page, but for the last.
+	pageBytes = 16 << 10
+	// MaxDoublings is how often an Inquiry can have that doubled.
+	MaxDoublings = 4
+)
 
 // Inquiry says what a site has, and so what another must tell it.
 type Inquiry struct {
@@ -33,6 +37,8 @@ type Inquiry struct {
 	// After and Goal are the Next and the Goal of the page before, if any.
 	After []byte
 	Goal  *table.Goal
+	// Doublings asks for a larger page.
+	Doublings uint `cbor:",omitzero"`
 }
 
 // Summary is one page of the answer to an Inquiry.
@@ -124,7 +130,7 @@ func (s *Summary) addSettings(r kv.Reader, q Inquiry) {
 			}
 			s.Settings = append(s.Settings, summarized{Topic: settings.TopicOf(k), Value: setting})
 			size += len(k) + len(v)
-			if size >= maxSummaryBytes {
+			if size >= pageBytes<<min(q.Doublings, MaxDoublings) {
 				s.Next = append([]byte{byte(pass)}, k...)
 				return
 			}
