@@ -274,3 +274,35 @@ Each step is a chain of calls or entries, and each link waits for a core. Bulk w
 - No drain or new node was late in these runs.
 
 My first guess was that marking is slow for its reads of manifests. In the profiles it was waiting, and a walk's own work was under 3%.
+
+## On a mesh of the drill's size
+
+Half an hour of the drill is too long a wait for each profile. So three sites of three nodes with `--disk` folders in memory, on the lab's links, were filled through the command line: twelve datasets of about 20 files, whose hosts moved between sites.
+That took six minutes for 10,000 snapshots and 60,000 records. It had no buckets and no faults. *Under load* means that those twelve hosts went on backing up, which kept all four cores busy. **Each figure is one run,** and builds shared the cores at times.
+
+At rest, `check` took 0.8 s, a `gc` that merged every pack 10 s, and a rebuild 53 s: 17 to replay, and 35 to fetch. Under load the fetching fell from 300 a second to 125 at best, as in the drill.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| [A summary came 16 KB at a time](bugs/summary-holds-up-a-rebuild.md), and each snapshot that is freed on its first day leaves a setting | Pages double up to 256 KB while they are quick | With 14,000 of those, no record came for 34 s, and the rebuild took 49 s | 4 s, and 16 s |
+| Only 256 snapshots of a history were under way. Each takes three checks, two requests, two flushes and a listing, and under load that is 2 s | Four that have added under 1 MB count as one | Under load, 3,700 arrived in the first minute of fetching | 6,900 |
+| | The same in the scheduler's model, with 7,800 over one link of 140 ms | 28 s | 20 s |
+| An operator's `check` began with a sixteenth of a core, as [`gc` once did](bugs/gc-crawls-beside-one-restore.md) | It begins with half of one | Under load 9.8 s for 10,400 snapshots, and 11.2 with `--read-data` | 4.2 and 7.2 s for 14,300 |
+| Each backup read its dataset's last 1,000 snapshots, to find other jobs | A node remembers each snapshot's job and date | 16% of the nodes' time under load | 1.4%, once each node has met the dataset |
+| Every site told of every freed snapshot's cost, each in a record and an entry of its own | They go in different orders, and skip what has been told | 457 records for 150 snapshots, on virtual time | 180 to 193 |
+
+**Wrong guesses.**
+
+- I expected a peak in the profile of the fetching. There is none: a snapshot costs the three sites 15 ms, of which no step has over a tenth. Goroutine dumps showed the limit, with all 256 places waiting for flushes, checks and listings.
+- Reading only each snapshot's own row, in place of its whole entry, did not make the search for other jobs cheap. A thousand rows don't stay among the hot ones.
+- The summary was found by chance. The first rebuilds had only 900 freed snapshots, and a profile after a mass expiry showed settings being written.
+- Leaving those settings out of the summary would be quicker still, but the site would then tell of them all again during its replay.
+
+**What is left.**
+
+- A history is filled by halving, so the first seven rounds have few snapshots under way. That costs 7 s in the model, and 15 to 25 s under load. Cutting a gap in more places at once would fetch each against a more distant base.
+- A replay takes 4,000 to 7,000 records a second at rest and 1,600 under load, and there are six for each snapshot. Nothing is fetched meanwhile.
+- When 14,400 snapshots were forgotten at once, all three sites had their space back 75 s later, without the last change above. The first `gc` took 43 s, of which 23 were the release, with nine appliers and a compiler on the four cores.
+
+Seed 430854 then ran with all five changes on those four cores, while other work took the machine's load to 340. **I stopped it after 7.5 minutes,** since its times said nothing of the program.
+Its 1,922 backups, 278 restores and 73 faults had one violation, a read that my stop broke off. Its longest collection took 43 s, and its profile had no peak.
