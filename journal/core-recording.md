@@ -291,6 +291,8 @@ At rest, `check` took 0.8 s, a `gc` that merged every pack 10 s, and a rebuild 5
 | Each backup read its dataset's last 1,000 snapshots, to find other jobs | A node remembers each snapshot's job and date | 16% of the nodes' time under load | 1.4%, once each node has met the dataset |
 | Every site told of every freed snapshot's cost, each in a record and an entry of its own | They go in different orders, and skip what has been told | 457 records for 150 snapshots, on virtual time | 180 to 193 |
 
+With all of them, and other commits of that hour, a rebuild of 15,700 snapshots at rest took 63 s: 16 to replay 97,000 records, and 47 to fetch. `check --read-data` then passed there. The fetching is bound by the four cores.
+
 **Wrong guesses.**
 
 - I expected a peak in the profile of the fetching. There is none: a snapshot costs the three sites 15 ms, of which no step has over a tenth. Goroutine dumps showed the limit, with all 256 places waiting for flushes, checks and listings.
@@ -302,7 +304,9 @@ At rest, `check` took 0.8 s, a `gc` that merged every pack 10 s, and a rebuild 5
 
 - A history is filled by halving, so the first seven rounds have few snapshots under way. That costs 7 s in the model, and 15 to 25 s under load. Cutting a gap in more places at once would fetch each against a more distant base.
 - A replay takes 4,000 to 7,000 records a second at rest and 1,600 under load, and there are six for each snapshot. Nothing is fetched meanwhile.
-- When 14,400 snapshots were forgotten at once, all three sites had their space back 75 s later, without the last change above. The first `gc` took 43 s, of which 23 were the release, with nine appliers and a compiler on the four cores.
+- When 14,400 snapshots were forgotten at once, all three sites had their space back about 75 s later, without the last change above. The first `gc` took 43 s, of which 23 were the release, with nine appliers and a compiler on the four cores.
 
 Seed 430854 then ran with all five changes on those four cores, while other work took the machine's load to 340. **I stopped it after 7.5 minutes,** since its times said nothing of the program.
 Its 1,922 backups, 278 restores and 73 faults had one violation, a read that my stop broke off. Its longest collection took 43 s, and its profile had no peak.
+
+Nothing was done about the rate of freeing, or about a small backup beside a collection. Neither was measured again.
