@@ -42,7 +42,7 @@ Ending connections makes a false verdict costly, and most of the work was to avo
 - `option nolinger` drops a request that has yet to reach a silent node. Without a balancer such a request [can arrive late](late-requests.md#s3).
 
 `test/grey-failures/s3` has twelve boto3 clients write and read through the packaged configuration, at a site of three whose leader fails for 12 s. Each figure is one run.
-Three sites shared ten cores of a machine whose load rose from 150 to 430, and they held elections that no fault caused. So these are no measure of the design, and **the target of 3 s is not shown**.
+Three sites shared ten cores of a machine whose load rose from 150 to 430, and they held elections that no fault caused. So these are no measure of the design. [Later runs](#the-seconds-after-a-node-returns) are.
 
 | The leader is | PUTs | Median | Slowest 1% | Longest | At 0cc2512b, without a balancer |
 |---|---|---|---|---|---|
@@ -56,6 +56,34 @@ HAProxy marked a node down four times for a 503 while no fault was on it, or aft
 Without the 404, two of six downloads broke at a clean stop, and with it none.
 
 At a cut-off leader's own address, the longest wait for a 503 is 2.3 s, and 2.2 s for PUTs that begin after the cut (24 clients, one run each).
+
+## The seconds after a node returns
+
+I had blamed the machine for the slowest PUTs above, and expected to find the rest in the balancer's timeouts. But on three cores of their own, with the time of each try printed, all PUTs of over 3.6 s had begun just *after* the fault had ended.
+The leader stood still for 2 to 4 s, at times long enough to lose its lead, and HAProxy then marked a sound node down too.
+
+A profile showed it reading and sending its log. Every read sends each voter a heartbeat, and those for a node that is away wait in a queue or a socket. On its return it answers them all.
+Until a follower has acknowledged an append, Raft repeats that append for each such answer. So the leader read up to a megabyte for each, with Raft locked.
+
+| Option | Verdict |
+|---|---|
+| Send a silent node no heartbeats for reads | The ten a second that the clock sends would still pile up, and so would those before it counts as silent |
+| Smaller appends | It divides the cost, and slows every catching up |
+| **Drop an answer if a later one came with it, or if an unacknowledged append was repeated in the last 50 ms** | Chosen. Raft allows for lost messages, and a later answer confirms the reads of the earlier ones |
+
+A thousand answers caused a thousand appends, and now at most a few (`TestALeaderDoesNotReadItsLogForEveryHeartbeatThatAReturningNodeAnswers`).
+
+This is the longest PUT of each run of `test/grey-failures/s3 --clients 12 --seconds 10`, of 900 to 4,200 PUTs. Three nodes, HAProxy and the clients shared three cores of a busy machine. The runs were not alternated.
+
+| The node is | Leader, before | Leader, after | Follower, after |
+|---|---|---|---|
+| Paused | 4.8 s | 2.2 and 3.2 s | 2.6 s |
+| Silent | 6.4 s | 2.7 and 2.5 s | 2.4 s |
+| Cut from its site | 6.6 s, with one PUT that failed, and 2.4 s | 2.2 and 2.5 s | 1.5 s |
+
+So eight runs of nine meet the target of 3 s. In the ninth, two PUTs missed it that had already waited 0.7 s when the fault began, for a reason that I did not find.
+What is left is HAProxy's 0.7 to 1.9 s until it ends the connections, and boto3's pause of up to 1 s. The repeated request takes under 0.1 s.
+In one run before the change, a repeated PUT also got a 503 and took 3.6 s in all. I did not find why, and it has not recurred.
 
 ## A silent site
 
