@@ -26,6 +26,6 @@ exec ./meshvault-0cc2512b "$@"
 **Fix.** Only a put that the other side has not seen counts (`tree/winners.go`). My first fix left out the lives that are marked as a lock's. But a new mesh uses format 4 between sites until they have heard of each other, and a lock has no such mark there.
 So a version is also known if the other side lists it or has it among its removed ones. A lock of format 4 can still pass for a put if the other side has deleted its version and emptied it from the tree.
 
-**Test.** `TestALockIsNoWriteOfItsKey` fails without the fix. The drill proves less, since its timing varies: two more runs of seed 911733 without the fix had no violation.
+**Test.** `TestALockIsNoWriteOfItsKey` fails without the fix. The drill proves less, since its timing varies: two more runs of seed 911733 without the fix had no violation. With it, seeds 911733 to 911735 had none.
 
 **Two releases** still merge differently: 0.5 writes nothing again. Its result is the new release's less those writes, which have a log of their own. So the new seal covers the old one, and no two trees have the same vector.
