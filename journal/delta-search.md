@@ -44,6 +44,37 @@ hurry only once they have stayed in step for longer than a line.
 
 Tried without a gain above the noise: looking for the end of an edit before any hashing, and skipping the tables after a short match in step.
 
+## Short matches
+
+[Real data](real-kinds.md) showed two faults. Five PDFs took 610 kB of steps for 306 of literals: the search took any match of 24 bytes from anywhere, and lost its place.
+And after 256 misses it took none under 384 bytes, so it never found its way back into a program, which has an edit every few dozen bytes.
+
+These are kB of patch after the strong coder, offline. The programs are `postgres`, `git` and the C library. The dense rows are made up: each is edited, and runs of them are inserted and deleted.
+
+| A match under 384 bytes is taken | PDFs | Data files | Dump | Programs | Dense rows | A new log |
+|---|---|---|---|---|---|---|
+| Anywhere, for 256 misses, as before | 916 | 748 | 389 | 2,043 | 483 | 217 |
+| Only within 256 bytes of the expected place | 315 | 474 | 332 | 2,184 | **2,202** | |
+| That, and anywhere from 128 misses to 256 | 357 | 489 | 340 | 2,028 | 484 | 215 |
+| From 128 misses to 256, and at any time where an edit would explain it | 382 | 491 | 356 | 1,657 | 120 | **283** |
+| **That, with at most sixteen long jumps** | 360 | 489 | 349 | 1,658 | 120 | 211 |
+
+An edit explains a match that lies between the place where the base was left and the expected one, or up to 4 KiB beyond. The patches shrank by about as much under zstd, and the search's time did not change beyond the noise of a busy machine. No format changed.
+
+The second row looked best until I made the dense rows to break it. Dropping phrases after the search left 515 kB for the PDFs, since the place was lost by then.
+A sparse table of every 16th byte saved up to 14% more, for four times its memory and indexing, and was not kept.
+
+**A wrong guess: that the rule could replace the one for [bases that were found by content](bases-by-content.md).** A small log took 3.55 MB with either. But on samples of the lab's larger log the patch grew from 1,089 kB to 1,275, since such bases have no order. They keep their rule.
+
+The rule was not tuned on these, which ran once each:
+
+| WAN MB | Before | After |
+|---|---|---|
+| Security updates of seven other packages | 3.92 | 3.59 |
+| `packings` at seed 8124 and scale 0.6: a disk; a war | 2.16; 0.21 | 2.06; 0.19 |
+| `databases --scale 0.1` at full rate, seed 8123 | 22.4 | 22.2 |
+MIXED
+
 ## Not done
 
 - The origin still reads a log's bases, to try the first chunk of each block. That is about 1.3 s and 50 MB of reads in a mixed night. Dropping the hints on the host would lose the deltas of a file in which every line changed.

@@ -83,7 +83,7 @@ All of the above is seed 1. On seed 2:
 | Logs, zstd | 2.96, and then 1.61 | 1.58 | 1.9, and then 1.0 |
 
 The logs showed what keeping repeated anchors had broken. A namesake's first step of 8 MiB had more common phrases than the true old version's of 256 KiB, and was chosen. Now only anchors in streaks vote, of equal beginnings. So that row is no longer fresh.
-I did not find out why VMDK takes more than qcow2.
+I did not find out why VMDK takes more than qcow2. [On other data](real-kinds.md#what-stops-the-rest) it takes no more than its plain disk.
 
 Files without an old version are no longer opened. That had cost 46 s of processor time to save 4 MB of layers.
 
