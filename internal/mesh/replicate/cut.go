@@ -69,7 +69,7 @@ func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name, later []c
 func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later bool, largest int) (parts []uploadPart) {
 	expected := func(b block.Block) int {
 		if b.Uncompressed {
-			return expectedSize(b.Size(), like[b.Chunks[0].Name])
+			return expectedSize(b.Size()/2, like[b.Chunks[0].Name])
 		}
 		if b.IsLong() { // It is unlike its bases. Those that a search may find must fit into one body.
 			return max(len(b.Encoded), b.Size()/deltaDiscount)
@@ -77,7 +77,7 @@ func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later boo
 		if len(b.Encoded) >= b.Size() {
 			return len(b.Encoded) // what doesn't compress seldom resembles its base
 		}
-		return max(b.Size()/4, expectedSize(len(b.Encoded), like[b.Chunks[0].Name]))
+		return expectedSize(len(b.Encoded), like[b.Chunks[0].Name])
 	}
 	left, noise := 0, 0
 	for _, b := range blocks {
