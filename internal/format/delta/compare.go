@@ -40,13 +40,27 @@ func (b *Bases) commonPrefix(target []byte, place int) (n int) {
 func (b *Bases) commonSuffix(target []byte, place int) (n int) {
 	for n < min(len(target), place) {
 		i := b.partAt(place - n - 1)
-		part := b.parts[i]
-		for j := place - n - 1 - b.start(i); j >= 0; j-- {
-			if n == len(target) || part[j] != target[len(target)-1-n] {
-				return n
-			}
-			n++
+		part := b.parts[i][:place-n-b.start(i)]
+		same := commonSuffix(target[:len(target)-n], part)
+		if n += same; same < len(part) {
+			break
 		}
 	}
 	return n
+}
+
+// commonSuffix returns how many bytes at the ends of a and b are equal.
+func commonSuffix(a, b []byte) int {
+	size := min(len(a), len(b))
+	a, b = a[len(a)-size:], b[len(b)-size:]
+	left := size
+	for ; left >= 8; left -= 8 {
+		if differ := binary.LittleEndian.Uint64(a[left-8:]) ^ binary.LittleEndian.Uint64(b[left-8:]); differ != 0 {
+			return size - left + bits.LeadingZeros64(differ)/8
+		}
+	}
+	for left > 0 && a[left-1] == b[left-1] {
+		left--
+	}
+	return size - left
 }

@@ -56,6 +56,24 @@ func TestAnyEditsRoundTrip(t *testing.T) {
 	})
 }
 
+func TestACommonSuffixIsCountedAcrossParts(t *testing.T) {
+	base := sample.Noise(1, 40)
+	for split := range len(base) {
+		bases := basesOf(base[:split], nil, base[split:])
+		for place := range len(base) + 1 {
+			for same := range place + 1 {
+				target := slices.Clone(base[:place])
+				if same < place {
+					target[place-same-1]++
+				}
+				if whole, cut := bases.commonSuffix(target, place), bases.commonSuffix(target[place-same:], place); whole != same || cut != same {
+					t.Fatalf("%d bytes before %d are the same, and it counts %d and %d with parts split at %d", same, place, whole, cut, split)
+				}
+			}
+		}
+	}
+}
+
 func TestSmallEditsMakeSmallPatches(t *testing.T) {
 	base := sample.Noise(1, 1<<20)
 	overwritten := slices.Clone(base)
