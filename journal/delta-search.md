@@ -59,21 +59,32 @@ These are kB of patch after the strong coder, offline. The programs are `postgre
 | From 128 misses to 256, and at any time where an edit would explain it | 382 | 491 | 356 | 1,657 | 120 | **283** |
 | **That, with at most sixteen long jumps** | 360 | 489 | 349 | 1,658 | 120 | 211 |
 
-An edit explains a match that lies between the place where the base was left and the expected one, or up to 4 KiB beyond. The patches shrank by about as much under zstd, and the search's time did not change beyond the noise of a busy machine. No format changed.
+An edit explains a match that lies between the place where the base was left and the expected one, or up to 4 KiB beyond. The patches shrank by about as much under zstd. No format changed.
+
+**The price is time.** These are the least of 25 searches, in ms of one core. A match that is passed over is found again at each of its places, and a third of the time went into growing it backwards byte by byte.
+
+| | The lab's database of 3.8 MB | Its log of 1 MB | `python3.11`, 6.8 MB |
+|---|---|---|---|
+| Before | 2.8 | 3.6 | 10.9 |
+| The new rule | 6.3 | 3.6 | 17.8 |
+| **With matches grown by words** | 4.8 | 3.2 | 17.6 |
+
+That is half a second more for a gigabyte of changed databases, at the origin alone, where [the floor](#the-roofline) is 13. Whole nights were not timed.
+
 
 The second row looked best until I made the dense rows to break it. Dropping phrases after the search left 515 kB for the PDFs, since the place was lost by then.
 A sparse table of every 16th byte saved up to 14% more, for four times its memory and indexing, and was not kept.
 
 **A wrong guess: that the rule could replace the one for [bases that were found by content](bases-by-content.md).** A small log took 3.55 MB with either. But on samples of the lab's larger log the patch grew from 1,089 kB to 1,275, since such bases have no order. They keep their rule.
 
-The rule was not tuned on these, which ran once each:
+The rule was not tuned on these, which ran once each on busy cores:
 
 | WAN MB | Before | After |
 |---|---|---|
 | Security updates of seven other packages | 3.92 | 3.59 |
 | `packings` at seed 8124 and scale 0.6: a disk; a war | 2.16; 0.21 | 2.06; 0.19 |
 | `databases --scale 0.1` at full rate, seed 8123 | 22.4 | 22.2 |
-MIXED
+| `mixed --scale 0.05` at full rate, seed 8125, twice | 70.9, 71.1 | 71.2, 66.4 |
 
 ## Not done
 

@@ -33,7 +33,7 @@ The yardstick is the plain content as `zstd -12 --long --patch-from`, without a 
 | As .deb files | 42.8 | **42.8** | Not run | The same |
 | Seven other packages, unpacked, **not tuned on** | 4.62 | 3.92 | 3.59 | Not computed |
 
-One host of each kind that is not an archive, with the data files counted once, sends 54.7 MB with release 0.5, 45.6 before and 37.0 after: 0.83 and 0.68 of it.
+Together, the source tree and its repository, the logs, the plain dump, the data files with their log, SQLite's three, the documents, the unpacked updates and the raw disk send 54.7 MB with release 0.5, 45.6 before and 37.0 after: 0.83 and 0.68 of it.
 Updates of programs are three quarters of that, so another mix gives another ratio.
 
 ## What stops the rest

@@ -58,7 +58,7 @@ func TestAnyEditsRoundTrip(t *testing.T) {
 
 func TestACommonSuffixIsCountedAcrossParts(t *testing.T) {
 	base := sample.Noise(1, 40)
-	for split := range len(base) {
+	for split := range base {
 		bases := basesOf(base[:split], nil, base[split:])
 		for place := range len(base) + 1 {
 			for same := range place + 1 {
