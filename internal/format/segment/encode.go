@@ -53,32 +53,18 @@ func takeWorkspace() *workspace {
 // Encode returns the body that holds blocks and what was opened, and whether it copies from any base. bases
 // has one element for each of the segment's Bases, nil where the sender lacks it. A body that patches nothing suits any Bases.
 func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort Effort) (body []byte, patched bool) {
-	return encode(blocks, bases, opened, effort, ownBases, nil)
+	return encode(blocks, bases, opened, effort, false, nil)
 }
 
-// A baseKind says how bases were chosen, and so how they are searched.
-type baseKind int
-
-const (
-	ownBases baseKind = iota
-	foundInOrder
-	foundScattered
-)
-
-// EncodeScattered is Encode for bases that were found by their content. Each may have only a page of the chunks,
-// as for a database's log, or they may be an old program in its order. It searches them both ways, and keeps the smaller body.
+// EncodeScattered is Encode for bases that were found by their content. Each has only a small part of the chunks.
 func EncodeScattered(blocks []block.Block, bases [][]byte) (body []byte, patched bool) {
-	body, patched = encode(blocks, bases, archive.Opened{}, Quick, foundScattered, nil)
-	if other, uses := encode(blocks, bases, archive.Opened{}, Quick, foundInOrder, nil); len(other) < len(body) {
-		return other, uses
-	}
-	return body, patched
+	return encode(blocks, bases, archive.Opened{}, Quick, true, nil)
 }
 
 // EncodeUpload is Encode for blocks that are yet to be stored, some of them Uncompressed. Each of those it either
 // hands to edited, with the stretches that it shares with the bases, or compresses. rest has all but the former.
 func EncodeUpload(blocks []block.Block, bases []*patch.Chunk, edited func(*patch.Chunk)) (body []byte, patched bool, rest []block.Block) {
-	body, patched = encode(blocks, patch.DataOf(bases), archive.Opened{}, Quick, ownBases, func(b block.Block, copies []delta.Copy) {
+	body, patched = encode(blocks, patch.DataOf(bases), archive.Opened{}, Quick, false, func(b block.Block, copies []delta.Copy) {
 		if copies == nil {
 			rest = append(rest, b)
 		} else {
@@ -89,7 +75,7 @@ func EncodeUpload(blocks []block.Block, bases []*patch.Chunk, edited func(*patch
 }
 
 // encode tells keep, unless that is nil, of each block. One that is still Uncompressed comes with its copies.
-func encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort Effort, kind baseKind, keep func(block.Block, []delta.Copy)) (body []byte, patched bool) {
+func encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort Effort, scattered bool, keep func(block.Block, []delta.Copy)) (body []byte, patched bool) {
 	w := takeWorkspace()
 	defer workspaces.Put(w, workspaceBytes)
 
@@ -102,7 +88,7 @@ func encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 		ends[i] = old.Size()
 	}
 	w.delta.Reset(&old)
-	w.delta.Scattered = kind == foundScattered
+	w.delta.Scattered = scattered
 	defer w.delta.Release()
 	if old.Size() > 0 { // Literals that grew by appending would leave four times their size as garbage.
 		room := buffer.Get(plainSize(blocks))
@@ -139,7 +125,7 @@ func encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 	for _, b := range blocks {
 		copies = copies[:0]
 		raw := keep != nil && b.Uncompressed
-		inPatch := old.Size() > 0 && w.patch(b, raw, kind, note)
+		inPatch := old.Size() > 0 && w.patch(b, raw, note)
 		if raw && !inPatch {
 			unlike = append(unlike, b.Chunks...)
 			continue
@@ -187,9 +173,9 @@ func plainSize(blocks []block.Block) (size int) {
 }
 
 // patch adds a block's chunks to the patch, and reports false if the block is better sent as it is.
-func (w *workspace) patch(b block.Block, raw bool, kind baseKind, note func(at, from, n int)) bool {
+func (w *workspace) patch(b block.Block, raw bool, note func(at, from, n int)) bool {
 	mark, plain, done := w.delta.Mark(), max(b.Size(), 1), 0
-	long, encoded := b.IsLong() && kind == ownBases, len(b.Encoded)
+	long, encoded := b.IsLong() && !w.delta.Scattered, len(b.Encoded)
 	if raw {
 		encoded /= 2
 	}
