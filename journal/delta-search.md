@@ -75,9 +75,9 @@ That is half a second more for a gigabyte of changed databases, at the origin al
 The second row looked best until I made the dense rows to break it. Dropping phrases after the search left 515 kB for the PDFs, since the place was lost by then.
 A sparse table of every 16th byte saved up to 14% more, for four times its memory and indexing, and was not kept.
 
-**A wrong guess: that the rule could replace the one for [bases that were found by content](bases-by-content.md).** A small log took 3.55 MB with either. But on samples of the lab's larger log the patch grew from 1,089 kB to 1,275, since such bases have no order. They keep their rule.
+**A wrong guess: that the rule could replace the one for [bases that were found by content](bases-by-content.md).** A small log took 3.55 MB with either. But on samples of the lab's larger log the patch grew from 1,089 kB to 1,275, since such bases have no order. They keep their rule. Searching them both ways, as "Search found bases both ways, and keep the smaller body" did, gave 10.6 and 11.8 MB for the updated packages against 11.5 to 12.0, which shows no gain for twice the search.
 
-The rule was not tuned on these, which ran once each on busy cores:
+The rule was not tuned on an update of `python3.11`, whose literals fell from 3.18 MB to 2.45 and whose steps rose from 0.15 to 0.25. Nor was it on these, which ran on busy cores. Their differences are within the spread of such runs:
 
 | WAN MB | Before | After |
 |---|---|---|
