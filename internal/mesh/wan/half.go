@@ -76,8 +76,8 @@ func (h *halver) add(d dip) {
 }
 
 // limit returns that of all replies, given a backlog's. Zero is none.
-func (h *halver) limit(backlog float64, overflows bool) float64 {
-	if backlog == 0 || !overflows && (h.capacity == 0 || h.rate > aloneShare*h.capacity) {
+func (h *halver) limit(backlog float64) float64 {
+	if backlog == 0 || h.capacity == 0 || h.rate > aloneShare*h.capacity {
 		return 0
 	}
 	return max(backlog, ownShare*h.capacity)

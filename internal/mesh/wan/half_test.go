@@ -33,7 +33,7 @@ func TestTonightKeepsHalfOfALinkThatOthersWouldFill(t *testing.T) {
 					}
 					h.add(dip{length, time.Duration(shown * float64(length))})
 				}
-				limit = h.limit(backlog, false)
+				limit = h.limit(backlog)
 			}
 			if math.Abs(share-link.want) > 0.04 {
 				t.Errorf("over %v, on %+v, it took %.2f", roundTrip, link, share)
@@ -44,13 +44,13 @@ func TestTonightKeepsHalfOfALinkThatOthersWouldFill(t *testing.T) {
 
 func TestNothingHoldsTonightBackUntilTheLinkIsKnownToBeShared(t *testing.T) {
 	var h halver
-	if h.limit(1e6, false) != 0 {
+	if h.limit(1e6) != 0 {
 		t.Error("it makes way before it knows what half is")
 	}
-	if h.capacity = 10e6; h.limit(0, false) != 0 || h.limit(9e6, false) != 9e6 || h.limit(1e6, false) != ownShare*10e6 {
-		t.Errorf("the limits are %g without a queue, %g beside little and %g beside much", h.limit(0, false), h.limit(9e6, false), h.limit(1e6, false))
+	if h.capacity = 10e6; h.limit(0) != 0 || h.limit(9e6) != 9e6 || h.limit(1e6) != ownShare*10e6 {
+		t.Errorf("the limits are %g without a queue, %g beside little and %g beside much", h.limit(0), h.limit(9e6), h.limit(1e6))
 	}
-	if h.rate = 9.8e6; h.limit(1e6, false) != 0 {
+	if h.rate = 9.8e6; h.limit(1e6) != 0 {
 		t.Error("it makes way for its own queue")
 	}
 }

@@ -96,7 +96,7 @@ func setLimit(limiter *rate.Limiter, limit float64, burst time.Duration) {
 // needsProbes reports whether a backlog has been sent since the last call, or the link has a queue that others may be making.
 func (l *Link) needsProbes() bool {
 	trip := l.RoundTrip()
-	return l.pacer.usedByBacklog.Swap(false) || trip > 0 && l.pacer.conn.Load().RoundTrip > trip+leastQueue
+	return l.pacer.usedByBacklog.Swap(false) || trip > 0 && l.pacer.conn.Load().RoundTrip > trip+max(trip/targetShare, leastTarget)
 }
 
 // followQueue sets the pacer's limits whenever it is in use, until ctx ends.
@@ -152,11 +152,7 @@ func (l *Link) yieldWhileUsed(ctx context.Context, wg *sync.WaitGroup) {
 			now := reading{time.Now(), queueing, l.pacer.sent.Load(), l.pacer.resent.Load()}
 			limit := y.update(now, roundTrip)
 			setLimit(l.pacer.backlog, limit, burstTime)
-			burst := halfBurst
-			if y.depth > 0 {
-				burst = burstTime
-			}
-			setLimit(l.pacer.all, half.limit(limit, y.depth > 0), burst)
+			setLimit(l.pacer.all, half.limit(limit), halfBurst)
 			l.pacer.metering.Store(limit > 0)
 			if length := half.due(now, roundTrip, limit > 0); length > 0 {
 				wg.Go(func() { l.dip(ctx, length, dips) })
