@@ -52,7 +52,28 @@ The revision is one more than the site knows, and at least the time in milliseco
 It is a setting of its own. Inside the job, the same change made on both sides of a cut would count as a dispute.
 
 The site gives only a rank among the job's hosts. The agent turns that into a time, which no rank can move out of the window. Starts are at most 3 s apart, so that ten hosts do not take two hours.
-The order, by usual bytes, has **not** been measured against random starts.
+
+## The order of starts
+
+The site starts the hosts with the most usual bytes first, at even steps over three quarters of the window. [The real night](../docs/dev/real-night.md) compares that with a random order at the same steps:
+
+```sh
+meshvault-sim night --length 27m --scale 0.05 --stretch 30 --nodes 3 --verify sample --seed 11 --spread 20m --largest-first
+```
+
+Its 27 minutes stand for nine hours. Each figure is one run on virtual time, at seeds 11, 12 and 13, with 60 restores compared.
+
+| | Over three hours: random | Largest first | Over three quarters of the night: random | Largest first |
+|---|---|---|---|---|
+| The night, over the bound for its bytes | 1.022, 1.045, 1.067 | **1.010, 1.017, 1.023** | 1.045, 1.084, 1.175 | **1.026, 1.015, 1.021** |
+| The far site's links waited for hosts | 2, 5, 6% | 1% | 4, 9, 18% | 1% |
+| The median host is everywhere, s | **372, 396, 364** | 439, 435, 456 | **725, 743, 677** | 800, 783, 800 |
+
+The site's order wins all six pairs, by 1 to 13%, and meets the aim of 1.05 each time. Random starts miss it in three. The largest hosts fill the links from the start, and no large one begins late.
+It costs the median host 5 to 25%, since the many small hosts start last.
+
+Two things favour the order here. The benchmark sorts by the noise that each host will write, as if the site's forecast were perfect, and starts the hosts itself, without agents.
+And its largest host has 13% of the bytes. Among 12,000 hosts a random order is more even, so the gain is probably smaller.
 
 ## Requests and runs are not in the catalog
 

@@ -82,3 +82,21 @@ The third night's reads are as many as we had put down to the file systems, whic
 **Wrong guess: writing small shards straight into those volumes.** It would save a copy. But settling counts the bytes that have left flash, and relies on the oldest going first, which two open volumes would break. So the copy is made once the shard is on its disk.
 
 **What it costs.** A small shard is written to flash twice, and other data is cached for up to a quarter less time. Where flash is too small for a night's bases, nights cost what they did. So does the first edit of a chunk: see [seeks or bytes](seeks-or-bytes.md).
+
+## What the second edit costs
+
+The 3.4 hours above multiply every read of a night of 300 edits, also those that any night makes. The lab empties the page cache first, so each file system reads its own blocks again.
+A control shows how many: the same command with three nights at `--scale 0.04`, which has 12 edits, beside one at `--scale 1`. Each is one run at a new seed, 5521, with 8 restores compared.
+
+| Edit | 12 edits: reads; MB | 300 edits: reads; MB | The 288 more, in spindle seconds | Hours at Halvard |
+|---|---|---|---|---|
+| First | 138; 4 | 609; 124 | 4.4 | 4.4 |
+| Second | 272; 3 | 438; 75 | 1.7 | **1.7,** or 2.8 with the control's lowest count |
+| Third | 166; 4 | 290; 9 | 1.0 | 1.0, or 1.2 |
+
+The hours are the seconds for one edit at one site, times 50 million, over 24 spindles. For the first edit that gives the 4.5 hours of one seek each, with no factor fitted.
+
+So 138 to 272 reads of each night do not come from its edits, and **without them the second edit is within the 3 hours.** That rests on a subtraction of two noisy runs. A run at `--scale 3`, which would have shown it directly, got too little processor time to finish its first backup.
+
+What stays is in the bytes: the second edit reads 60% as many as the first, and the third 4%. We did not trace which of the second night's bases had left flash, or never reached it.
+These hours still leave out writing. The second night's edits wrote 47 MB more than the control, which is a quarter of an hour if Halvard's writes are long runs. Here they took about 420 more writes and flushes.

@@ -34,4 +34,19 @@ Before any of this, `test/side-by-side estate-spindles` with `--earlier 7 --keep
 After the record has come, the listing waits for the running round and its own, and so does the query: up to 72 ms. The lab polls every 40 ms.
 Moving shards takes five operations because the volume grows. A body of 60 kB that is not pushed takes two more round trips on a connection that has been idle.
 
+## What stops it
+
+Eleven nights at seed 77 ran with spindles and without, on three cores of a machine at a load of about 180. Load only adds time, so these are the two quickest of each. All restores were equal.
+
+| | The night, s | The quickest last commit, s | The busiest spindle worked, s |
+|---|---|---|---|
+| Without spindles | 0.32, 0.33 | 0.15 | |
+| With them | 0.43, 0.45 | 0.19 | 0.26, 0.21 |
+
+Without any spindle the night takes 0.32 s here, and took 0.28 on quiet cores with no settling at all. So the aim leaves 40 to 80 ms for the disks of two sites, one after the other, and a round takes 63.
+The spindles add 0.11 s, which is a little under one round at each. In the quickest night each host was listed at the last site 0.22 to 0.28 s after its commit, and the longest way takes 0.125.
+
+An operation costs 8 ms, and these two nights made about 15 writes and flushes on each spindle. To reach 0.36 s the far site's round must be over when the record comes.
+That is the provisional record of the options above, which would gain 18 ms of the 30 that are missing, or a listing that does not wait for its disks, which weakens a promise. Neither was built.
+
 `TestPreparingMovesShardsFromFlashAndSettlesNothing` and `TestWordOfACommitMovesItsChunksToTheDisksAndListsNothing` hold the rule. The simulation finds the mutation `trusted-preparation`, which takes an early move for a settled round.

@@ -76,7 +76,45 @@ These are `night --workload bulk --scale 0.4 --sites 2 --nodes 3 --rate 0.04 --e
 | `--queue 0.25` alone; with 1% loss | 63 s; 64 s | 66 s; 67 s |
 | `--cubic 8` with the standard queue | **36%** | **33%** |
 
-**The gain did not repeat, and the night alone was 4% longer,** so I took it back. The last row is a miss of the 45% that the runs above met. Those nights last 90 s, and the sender takes about 15 s to find the half and may then use up 8 s of credit. That probably explains it, but I ran no longer night.
+**The gain did not repeat, and the night alone was 4% longer,** so I took it back. The last row is a miss of the 45% that the runs above met. I put it down to nights of 90 s, in which the sender takes about 15 s to find the half and may then use up 8 s of credit. That was a wrong guess.
+
+## What stops it
+
+These are the same command at `--rate 0.02`, which is 20 Mbit/s, on three cores of a machine at a load of 200 to 450. Each is one run with 96 restores compared. Some had a log line for each pause and for the limits.
+
+### With the standard queue: the limit is as wide as the aim
+
+| | Seconds | The flows' share |
+|---|---|---|
+| `--scale 0.15`, at two seeds | 75, 82 | 42%, 44.5% |
+| `--scale 0.6` | 290 | 41% |
+
+A night four times as long leaves the flows no more. In the trace of the second run, the sender took the link for 2,486 kB/s, where it carries about 2,400 of payload. Its 52% of that is 54% of the link, which leaves the flows 46% at best.
+In a third of the readings the backlog's limit was higher still, and the higher one counts. The sender moved about 1,380 kB/s, or 57%. Single pauses had shown shares of 42 to 64%, and a median of seven such is no closer than some percent.
+
+A night of 2.2x needs 45.5% of the link, and the flows must keep 45%. So the aim is a band of ten points, the limit is set two above its middle, and the measurement errs by about as much as is left.
+I tried 49% in place of 52%, in two pairs of runs. The flows kept 46.5% and 52% with it, and 55% and 44% without. But the cores were so busy that the commits took 57 to 103 s, in place of 10, so those runs show nothing. It is the next thing to try on a quiet machine.
+
+### With a short queue: the sender can't tell whose queue it is
+
+With `--queue 0.25` the flows kept 41% and 37%. The trace shows the link's rate found to within 10%, and the half at 1,230 to 1,370 kB/s. But the backlog's limit stayed between 1,285 and 2,370, so the half never came into force.
+That limit falls only by the queue's excess over its aim, and a buffer of 20 ms shows little.
+
+A single flow fares worse: on 20 Mbit/s and 100 ms, with a buffer of 20 ms, it kept 0.2 Mbit/s. Tonight's data starts no probes until the queue is a sixth of the round trip, and a sender that has starved the other flow seems to be alone.
+
+So I started the probes at a queue of 6 ms, and while the buffer overflowed held tonight's data to the limit without credit, even if it seemed alone. That is the commit "Hold tonight's data strictly to a backlog's limit while a short queue overflows".
+
+| | As it is | Only the rule on seeming alone | The whole change |
+|---|---|---|---|
+| The single flow, Mbit/s | 0.2 | 0.2, 0.2 | **7.9, 4.3** |
+| Eight flows' share | 37% | | **66%** |
+| The night beside them, over the bound at half the link | 0.83 | | **1.61** |
+| The night alone, over its bound | 1.05 | | **1.20** |
+
+The runs for the empty cells had too little processor time to count.
+
+**It trades one miss for two,** so I took it back. BBR overflows so short a buffer by itself, so a night that is alone makes way for its own queue. And under a strict limit BBR sinks far below the half, as in the first try above: 1.61 is about 3.2 times the night on a free link.
+Meeting both aims there needs a sender that paces at half of the link without BBR's estimate. That was not built, and a cap is the remedy on such a link.
 
 ## What is left
 

@@ -18,3 +18,8 @@ That is true of one snapshot, and not of a hundred. Nine filled the link ahead o
 History's tenth alone makes 1.11. The rest is the 0.4 s for which a dataset waits for the catalog to settle. No other figure of the package's tests moved with the second change.
 
 **Test.** That test's limit is now 1.18, which fails without the second change. `TestEqualRunsListEverySnapshotAtTheSameMoment` fails without the first.
+
+Three runs of the whole package now log the same 87 figures.
+
+**The neighbours.** Every comparison that can fail a test was logged in `replicate`, `wan`, `rpc` and the lab's `links`, over three to eight runs on a busy machine. Of 117, nine varied.
+The nearest to their limits were 0.77 to 1.53 s against 8, and 1.00 to 1.15 s against a least of 0.5. The others are far off, or hold by construction. Two runs of the tiny real night gave equal figures.
