@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/mesh/wan"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -363,4 +364,10 @@ func (p *peer) poll(ctx context.Context, lane uint8) (taken bool) {
 
 // pushRate returns the rate at which a site may push, or zero if this one has no room, its links' bytes
 // are dear, or it has just been pushed what it had. It needs the director's mutex.
-func (d *director) pushRate(string) int64 { return 0 }
+func (d *director) pushRate(site string) int64 {
+	if d.full || d.effort.level.Has(segment.Strong) || time.Since(d.pushWasted) < pushPause {
+		return 0
+	}
+	link := d.queue.Link(site).Stats()
+	return int64(min(link.Rate, link.Speed)) // Until the link has shown a rate, that is none.
+}
