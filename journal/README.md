@@ -105,7 +105,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [negotiation](negotiation.md) | How a site finds out what it lacks |
 | [offers](offers.md) | Sending chunks before the backup has committed |
 | [bases](bases.md) | What each way of finding a delta's base earns |
-| [delta-search](delta-search.md) | The search for deltas |
+| [delta-search](delta-search.md) | The search for deltas, and which short matches it follows |
+| [real-kinds](real-kinds.md) | WAN bytes of real data, kind by kind, and the limit of each missed row |
 | [deflate](deflate.md) | Seeing through gzip |
 | [coders](coders.md) | Spending processors on the wire |
 | [spare-processors](spare-processors.md) | Savings follow the links' queue |
@@ -167,6 +168,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [s3-admission](s3-admission.md) | One admission for S3 and for calls |
 | [bucket-quota](bucket-quota.md) | What a quota counts of a bucket |
 | [bucket-steps](bucket-steps.md) | Fetching a bucket's backlog in steps |
+| [recent-points](recent-points.md) | Emptying looks only at a bucket's newest restore points |
 | [bucket-rescue](bucket-rescue.md) | Keeping the objects that had crossed when their site was lost |
 | [bucket-trees](bucket-trees.md) | A bucket is one tree, and sites merge whole states |
 | [lost-objects](lost-objects.md) | A bucket with an object that is lost at every site |
@@ -209,4 +211,6 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [core-recording](core-recording.md) | Hosts and S3 clients recorded under faults, on sites of three to nine nodes |
 | [storage-review](storage-review.md) | What a second reading of patches, buffers and upgrades found |
 | [design-review](design-review.md) | What reading the whole product found, and what the tools did not |
-| [final-check](final-check.md) | The last check of the promises |
+| [final-check](final-check.md) | An earlier release's last check of the promises |
+| [last-check](last-check.md) | The last check of 0.6: what is promised, and what was found |
+| [fewer-mechanisms](fewer-mechanisms.md) | Four mechanisms that were to go, and the lines that 0.6 adds and deletes |

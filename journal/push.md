@@ -40,3 +40,18 @@ Those nights sent 3 to 4% more bytes, which is 0.4 to 0.7 MB. At full size the g
 | A body that was waiting at the gateway seemed to have crossed in no time, so its link seemed fast | It is timed by its poll, less the time for which the sender held that |
 
 What is pushed just after a link has been cut waits in the sender's socket. If the cut ends within about eight seconds it still crosses, needed or not. That is at most two and a half round trips' worth.
+
+## Without it
+
+A review proposed to delete pushing, since one earlier pair of runs showed no gain. 0cef3206 allows no pushes. It ran in turn with 4ff692a5, three times each, on an idle machine of 32 cores.
+Each figure is the mean of three nights at seed 7349, in seconds, with a sample of the restores compared.
+
+| Fleet | With pushes | Without |
+|---|---|---|
+| `estate --scale 0.25` | 0.66, 0.59, 0.60 | 1.22, 0.80, 0.80 |
+| `mixed --scale 0.3` | 2.56, 2.19, 2.17 | 2.36, 2.39, 2.18 |
+| `tiny` on spindles | 0.40, 0.40, 0.39 | 0.38, 0.41, 0.40 |
+
+A quiet night takes a third longer without pushes, and would then be slower than in release 0.5. So they stay. They cost that night 7% more bytes, and gain nothing on the other two.
+
+By mistake, one commit was first timed against itself. Its mixed night took 2.17 and 2.19 s as one side, and 2.30 and 2.32 s as the other, so a difference of 0.15 s there means nothing.

@@ -37,6 +37,7 @@
 - [If the leader crashes, a backup of large and small files is still charged twice in part, and refused within its quota](leader-crash-refunds-too-little.md)
 - [If the leader crashes while a host sends small files, a backup that is past its quota is saved](leader-crash-refunds-too-much.md)
 - [A new leader forgets the uploads of a host without a quota](new-leader-forgets-uploads.md)
+- [Some PUTs at a node that was cut off still waited 22 s](put-waits-for-its-charge-at-a-cut-off-node.md)
 - [A quota left out a freed snapshot that `usage` counted](quota-omits-freed-snapshot.md)
 - [Sites whose clocks differ by over a night each granted a whole quota](quota-once-for-each-clock.md)
 - [A backup that is well within its quota is refused at the second site after the first has died under it](quota-refuses-backup-that-failed-over.md)
@@ -125,6 +126,7 @@
 - [An earlier write beat a later delete, and no clash was reported](later-delete-loses-without-a-clash.md)
 - [Lifting a legal hold brought back a version that another site had deleted](lifted-hold-brings-back-deleted-version.md)
 - [Lifting two locks at two sites deleted the version](locks-lifted-apart-delete-the-version.md)
+- [A lock made a merge bring deleted objects back under new version IDs](mixed-sites-bring-objects-back.md)
 - [A prune that ran while a link healed ruined a backup, with no clash](prune-across-a-heal-raises-no-clash.md)
 
 ## internal/cli
@@ -467,6 +469,7 @@
 - [Old machines that were running when their site was rebuilt say for ever that they must be kept running](old-machines-are-never-dismissed.md)
 - [`ONLY THERE` and `seed export` count on a destroyed site while one of its nodes still runs](only-there-counts-on-a-site-with-one-node-left.md)
 - [Over a full link of 150 kbit/s, sites reported that they had lost contact](slow-link-loses-contact.md)
+- [A rebuild waited half a minute for its summary](summary-holds-up-a-rebuild.md)
 
 ## internal/mesh/replicate
 
@@ -566,6 +569,7 @@
 - [A host's second job of the night sent its first job to the end of a backlog](second-job-sends-first-behind-backlog.md)
 - [A snapshot that a seed disk had brought whole stayed hidden until a slow link had sent data that the site had](seeded-snapshot-waits-for-link.md)
 - [After `seed import` has brought its trash, a rebuilt site goes on fetching that over the link, and stays unhealthy](seeded-trash-still-crosses-the-link.md)
+- [Small superseded snapshots went before the newest](superseded-snapshots-go-before-the-newest.md)
 - [A fast link that had carried nothing yet took nothing over from a very slow one](unused-fast-link-takes-nothing-over.md)
 
 ## internal/mesh/wan
@@ -659,6 +663,7 @@
 - [A rebuilt site loses its new backups if one node's disk is lost while the machines that the rebuild left out are running](empty-rebuilt-node-joins-old-machines.md)
 - [A site of five that has restarted with four voters needs all four after another power cut.](four-voters-need-all-four.md)
 - [A node that lagged behind the log held up every host that picked it](lagging-node-holds-up-backups.md)
+- [A leader stands still for seconds when a node returns](leader-stalls-when-a-node-returns.md)
 - [A site of three stops when its leader is restarted, if a firewall drops one follower's new outgoing connections](leader-that-cannot-call-drops-its-last-voter.md)
 - [Most backups hang at a site that calls itself healthy, if the network loses one node's largest packets](lost-jumbo-frames-hang-backups.md)
 - [A new node applied its site's whole history, and took minutes to catch up](new-node-replays-the-whole-log.md)
@@ -872,6 +877,7 @@
 - [A forgotten snapshot came back after a rebuild had been cut short](stand-in-life-undoes-a-forget.md)
 - [A retired site lost its trash when it was taken back](taken-back-site-loses-its-trash.md)
 - [A snapshot that was undeleted after the next backup was called its sibling](undelete-invents-siblings.md)
+- [Sites disagreed on the verdict of an undeleted snapshot](verdict-after-an-undelete-is-lost.md)
 
 ## internal/snapshots/catalog/machines
 
@@ -1075,6 +1081,7 @@
 - [A job that froze its files in a `before` script takes back what another job saved meanwhile, in `restore-hosts` and `latest:/PATH`.](frozen-job-hides-newer-files.md)
 - [A site that was filled by what a policy kept stayed full, and no site expired anything again](full-site-stops-expiry.md)
 - [`after` may not run when the terminal hangs up](hangup-skips-after.md)
+- [A hold on hosts exited 0 at a cut-off site](hold-on-hosts-exits-0-at-a-cut-off-site.md)
 - [A site that had restarted refused every hold and undelete while another site was away](hold-refused-at-restarted-site.md)
 - [A hook that hung cost its host every later night](hook-that-hangs.md)
 - [For up to a month after `site add`, hosts can neither restore from the new site nor fail over to it](hosts-never-try-an-added-site.md)
@@ -1122,6 +1129,7 @@
 - [A rebuilt site's old machines took `forget` and refused `undelete`, and an `undelete` elsewhere failed although the snapshot then arrived](old-machines-forget-but-do-not-undelete.md)
 - [When the old machines of a rebuilt site came back on, backups that were confirmed there were not copied, while every site said healthy](old-machines-return-beside-rebuilt-site.md)
 - [Once the old machines of a rebuilt site are back, commands such as `disk add` go to them or to the new ones at random, and exit 0](old-machines-take-operators-commands.md)
+- [The program of release 0.5 took a site's share for all snapshots](old-program-takes-a-share-for-all.md)
 - [One excluded file made a catch-up keep its folder's deleted files, in silence](one-excluded-file-stops-the-catch-up.md)
 - [`restore-hosts` left out an unmounted disk if another match of its wildcard had gone](passing-name-drops-an-unmounted-disk.md)
 - [`--path` chooses a job that saves only a corner of that path, if the job names over 4 KiB of paths.](path-matches-folder-above-long-list.md)
@@ -1186,6 +1194,7 @@
 - [`report` at a retired site answers as a member](retired-site-reports-as-member.md)
 - [A retired site that returns confirms backups for as long as any other site is down, although it lists itself as retired](retired-site-takes-backups.md)
 - [Once a retired site's machine served another site, `kit rebuild-site` refused that site](retired-sites-address-blocks-a-rebuild.md)
+- [A retirement ended the backups of a new machine of that name](retirement-ends-a-new-machines-backups.md)
 - [If a rebuilt site keeps one of its addresses, its returning old machines set their data aside, and the backups that only they have are never copied](reused-address-strands-old-machines.md)
 - [A node that could not catch up showed the status, the metrics and the console's overviews to a revoked operator](revoked-operator-at-node-that-cannot-catch-up.md)
 - [With `--config` and `--exclude-file <(command)`, only the first job leaves anything out, and the backup exits 0.](second-job-loses-piped-excludes.md)
@@ -1620,7 +1629,6 @@
 - [`--map-path` gave a parent the mode and owner of an unrelated folder](map-path-lends-parent-mode.md)
 - [`--map-path` refused a path with `=`](map-path-refuses-equals-sign.md)
 - [A backup misses an edit that is made through a lasting mapping of a file on tmpfs, and exits 0.](mapped-edit-on-tmpfs-is-missed.md)
-- [With nodes of two releases, a merge brought deleted objects back under new version IDs](mixed-sites-bring-objects-back.md)
 - [A file that was open in a mount failed when its snapshot was freed](mount-loses-freed-snapshot.md)
 - [`mount --allow-other` shows a private folder that was stored as `/`](mount-opens-folder-mapped-to-root.md)
 - [`mount --allow-other` shows a private folder that an earlier release stored as `/`](mount-opens-root-of-older-snapshot.md)
