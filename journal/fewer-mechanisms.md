@@ -22,7 +22,7 @@ The loans may therefore be needed less often than their 600 lines suggest.
 
 ## `miniature`
 
-It lets `test/scale` give tiny chunks the counts of real ones, and the `meshvault` program can't turn it on. It has 18 calls in ten packages.
+It lets `test/scale` give tiny chunks the counts of real ones, and the `meshvault` program can't turn it on. It has 20 calls in eleven packages.
 Two are in the functions that build blocks, and one decides a pack's shape in the replicated state. None of those has a configuration, so each of their callers would have to pass one that only a test sets.
 That was not built.
 
