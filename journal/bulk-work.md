@@ -98,7 +98,7 @@ That applier used only 20 to 30% of a core. Its process used five or six of eigh
 The rule had been that a node is behind once any entry has waited 100 ms, and that each part then rests for 100. Age says nothing of what resting would gain: a node that has just stood still, or has a queue of small entries, held bulk work back as much as one that is buried in it.
 A node now adds up what its waiting entries will cost, from its own recent times for each kind and size of entry. No message or entry has changed.
 
-**All figures below are from virtual time, and none of this has run on many machines.** They are from `TestTwelveNodesPaceBulkWorkByTheWorkThatWaits` and `TestBulkWorkDoesNotRestForSmallEntriesOrForOneLargeOne`, whose three nodes give the last three rows.
+**The next figures are from virtual time, and none of this has run on many machines.** They are from `TestTwelveNodesPaceBulkWorkByTheWorkThatWaits` and `TestBulkWorkDoesNotRestForSmallEntriesOrForOneLargeOne`, whose three nodes give the last three rows.
 
 | Bulk work's share of the slowest applier; longest write at that node, ms | By age | 1. By all work | 2. By costly work, less the entry under way | 3. A rest ends early | 4. Age counts from 500 ms |
 |---|---|---|---|---|---|
@@ -129,6 +129,28 @@ That reading asked whether a stale node can now expire or free something. It can
 | A rest that grows with the lag | A slow node's queue would settle at several times today's |
 | Several entries of `keep` under way | It saves at most one of two waits, and gives a starved applier more entries |
 | `keep` returns at the commit, before the entry is applied | Whether an entry counts is decided when it is applied. The book also reads its rows back from the state |
+
+### On real processes
+
+400 hosts and four sites of three nodes played a return after twelve nights, with and without this change. Each build ran five times on copies of one mesh, in pairs.
+
+```sh
+scale fill --kit base --hosts 400 --keep 3 --changing 2
+scale measure --speed 1440 --from base --kit cut --acts night,cut
+scale measure --speed 720 --days 0 --limit 90s --capped=false --from cut --kit run --program ./scale-$build --acts return
+```
+
+| Seconds | By age | Median | By work, and plans without a barrier | Median |
+|---|---|---|---|---|
+| The far site lists one of tonight's | 79, 73, 48, 126, 89 | 79 | 78, 65, 50, 95, 73 | 73 |
+| Commit p99 there | 8.0, 12, 4.2, 11, 17 | 11 | **43**, 11, 11, 12, 15 | 12 |
+| Commit p99 elsewhere | 4.4, 9.2, 1.0, 3.0, 4.2 | 4.2 | 4.3, 4.2, 2.1, 3.0, 2.6 | 3.0 |
+| A fresh copy's p99 | 20, 13, 2.7, 4.2, 6.4 | 6.4 | 7.4, 5.8, 3.8, 11, 5.7 | 5.8 |
+| Changes of leader | None | | One, at the far site | |
+
+**These runs show neither a gain nor a loss.** The twelve nodes kept their three cores busy, other tests shared those for part of the time, and one build's runs differ more than the builds do. No backup failed, and all sampled restores equalled their sources.
+I don't know why commits took 43 s in one run, whose logs I did not keep. A site that serves plans while it is behind does take on more work at that time, so look there first if it comes again.
+The change is meant for twelve nodes that stand still in turn. Three nodes that are all starved can't show that, so its gain still rests on virtual time.
 
 ## What is left
 

@@ -104,7 +104,7 @@ A profile of the aged mesh showed no function that goes through the logs. So I d
 
 ## What is left
 
-- **The rest for a node that is behind decides a large site's return.** It now [follows the work that waits there](bulk-work.md#twelve-nodes), which was checked only in virtual time.
+- **The rest for a node that is behind decides a large site's return.** It now [follows the work that waits there](bulk-work.md#twelve-nodes), whose gain has been shown only in virtual time.
 - Signatures are now the largest cost of a return, and Pebble's compactions cost nearly as much as the applier. Larger memtables should halve those, for 32 MB.
 - The first two seconds run at a third of the pace, while three senders compete.
 - At ten times the hosts a return takes five minutes. Only an exception to the causal order would change that.

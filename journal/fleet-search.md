@@ -30,4 +30,15 @@ Three nodes on loopback had 1,620 tiny snapshots of 60 hosts, on a busy machine.
 | Before | 21.3, 19.7 and 20.8 s |
 | At the nodes | 0.39, 0.19 and 0.44 s |
 
-The nodes' caches were warm, and real trees are far larger. No search of 660,000 snapshots has been run. The command also holds the whole list of snapshots before it begins.
+The nodes' caches were warm, and real trees are far larger.
+
+A tenth of Halvard's snapshots were [written offline](../docs/dev/scale.md#an-aged-store), with `scale init --machines 3 --hosts 1200 --own 256 --shared 256 --change 8 --keep 56 --fill 54`. The three nodes and the command shared three cores with other tests.
+
+| | Seconds | The nodes' processor time, s |
+|---|---|---|
+| All 66,000, no match: the first search; two more | 18; 9.2, 7.8 | 22; 7.2, 4.9 |
+| All, with 132,000 matches | 6.0 | 5.3 |
+| `--latest 1`, or 1,200, twice | 3.6, 3.6 | 3.3, 2.0 |
+
+At the first search's rate, 660,000 take three minutes. That was not run, and a host here has about 512 chunks against Halvard's 225,000.
+The command holds the whole list of snapshots before it begins. It took 240 MB for 1,200 of them, and 280 to 290 for 66,000.

@@ -92,6 +92,9 @@ None of these was fixed during the run.
 | 6 | Expiry is slow at this count | A night's `policy apply` took 47 s, on one core that read every snapshot's entry. After the return it took 388 s, for about 54,000 | Yes, but it has the day |
 | 7 | A collection slows the nights | Each site began one in the cut, which took 172 s at Singapore, and 368, 463 and over 500 s at the others. Nights went from 34–51 s to 61–106 | Less, at 1/540 of the rate |
 
+Since then, walls 2 and 3 have had [a change](bulk-work.md#twelve-nodes) that no run of this size has tried. Wall 4 stands: the encoders' limit also bounds the memory of the bases, and a site without idle processors would gain nothing from more of them.
+So does wall 6. In `BenchmarkFleet -nights 55`, a `policy apply` that expires nothing takes 29 s of processor time for 660,000 snapshots. Half of that reads each snapshot's row and its verdict, which lie at random places. Reading in the stored order, [as `report --since` does](evidence.md#figures), would hold every entry in memory, since a policy judges whole datasets.
+
 Those collections freed under 0.4 GB and deferred 11.6. I take the cause to be that transfers' packs are protected for a real day.
 
 ## What else went wrong
