@@ -3,7 +3,7 @@
 A model that wrote none of the code checked the product from outside on 2027-01-10, and changed none of it. It had six cores of a machine whose load was 150 to 340.
 It listed what the brief and the manual promise, ran the scripts of all earlier bugs, tried to break the newest work, and recorded a mesh under faults.
 
-**It found one loss and one wrong exit code, which are fixed, and one cost that is open.**
+**It found one loss and one wrong exit code, which are fixed, and one cost that is open.** Its two long records show no lost data or wrong bytes, but **neither passed, lasted 30 minutes or reached its last checks.**
 
 ## What is promised, and what checks it
 
@@ -97,6 +97,22 @@ The recorder has files, streams, locks, quotas and buckets. It destroys no site,
 | Recorder, 690030 | 4ebd78ff | 1 min | 106 | 130 | 10 | None |
 | Drill, 690030, beside the scripts | 4ff692a5 | I stopped it after 4 min | 181 | 11 | 15 | 6 slow `gc`, 4 S3 reads without a reply |
 | Drill, 690031 | def8075d | Ended after 2 min | 181 | 22 | 8 | 1 late rebuild, which ended it. 1 slow `gc`, and 6 S3 reads that had no reply in time or by that end |
+| **Drill, 690031,** with `--settle 6m` so that a late rebuild would not end it | 0950ab37 | I stopped it after 19 min | 1,151 | 101 | 31 | 26 slow `gc`, 5 S3 reads without a reply, 3 that my stop broke off. A rebuild took 254 s, which the usual limit would count too. |
+| **Recorder, 690031** | def8075d | I stopped it after 23 min | 1,951 | 947 | 141, and 34 cuts | See below |
+
+I stopped the last two for lack of time, so they say nothing of the sites' final agreement, the last restores or the return of space. They shared six busy cores.
+The drill made few faults: `rot-site` waited five minutes for the rebuild, and `write-apart` read restore points for six.
+
+The recorder cut the power of a whole site 28 times, and sent 56,869 requests to S3. Its checker raised these flags:
+
+| Flags | What | Why |
+|---|---|---|
+| 56 | Listings showed deleted objects again. | All are in the one bucket that two sites write and that is not shared. That fits [the rule for clashes](../docs/buckets.md#merges-and-clashes), which the checker does not know. I did not trace them. |
+| 34 | A write got 503 `SlowDown`. | Another request had changed the same object. That is a stated limit. |
+| 1 | A host passed its quota by one backup. | The checker puts it down to a stated limit. |
+| 138 | A node or site did not answer. | They are at sites whose faults were still under way at the stop. A fault is written only when it ends, and earlier such flags went once it was. |
+
+It also compares the buckets' final states, which this record lacks.
 
 - **The objects came back with one release alone.** That bug had been put down to a mix of two, and c9c3891b has since fixed it.
 - **The drill had two errors,** which showed only with `placement` beside `images` or `failures`. It counted `--recent` by dataset, and not by job. And a reader went on serving a surplus disk while the drill waited for that to go. Both are mended in def8075d, which another model has read.
