@@ -328,3 +328,23 @@ A model that wrote none of these changes read them, and ran nothing.
 | `TestACollectionThatMeetsItsCapSaysSoAndTheNextLeaderGoesOn` (116c2857) | The cap is gone, and its successor demands that one collection frees all. **No test now shows that a new leader soon goes on with deferred work.** `schedule.resume` still does that, for packs that were left for lack of room too. Its one direct test has no deferred bytes, and the test of an interrupted backup collects every 100 ms anyway. |
 
 After that reading, `served` came to count from the pause's end, and the schedule's test gained a new leader with deferred work. Nobody else has read those two changes.
+
+## 10 January 2027: before the last check
+
+A model that wrote none of these changes read them, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| The set-up of `expiry/other-job-stands-in-for-lost-replacement` | As strict. It failed in 7 of 60 runs under load: nodes put the dump's packs in different orders and volumes, so rot at one offset hit different data, and the site mended it. Four fifths of each copy now rot, and 60 of 60 runs were right. |
+| The tests of `api/client` | As strict, on virtual time. On the real clock a starved node once looked like an outage. A test now fails if it has waited out a limit of an hour. |
+| `TestAWindowOfHistoryIsAsQuickAsAllOfIt`, `TestAgedLife`, the lock model, and the hold during a cut | Stricter. |
+| `storage/full-data-folders-stop-restores` | It fills the folders faster and makes more backups, so that it shows its open bug again. |
+| The oracle of `seals/winners_test.go` | As strict, for the rule that a lock is no put. |
+| The drill's rule `placed` (def8075d) | **A little looser.** It counts recent snapshots by job, as the manual does. A surplus snapshot that no backup confirmed can hide in another job's allowance. |
+| `TestAWriteWaitsForOneTurnAtMostOfANodeThatStalls` | **Looser, as the product is.** The bound of a second holds for a silent node. A write that hangs on a running node may keep its turn for 20 s. |
+| `TestASilentSiteHoldsUpNoHistoryOfTheOthers` | **It had stopped trying small snapshots.** |
+| `choosing-many.sh` | **It would have missed an extra match with a wrong host.** |
+| `tx_test.go`, the digest of parts, `fence_test.go`, the simulation's `profile_test.go`, and the FUSE test | As strict. The FUSE test now avoids two files with equal change times, which is a stated limit. |
+
+After that reading, the silent site's test came to run each case with small and with large snapshots, and `choosing-many.sh` counts all matches. Nobody else has read those two changes.
+The race steps leave out two new tests of pacing, which take 170 s there. They passed under the detector once.

@@ -14,11 +14,17 @@ func TestASilentSiteHoldsUpNoHistoryOfTheOthers(t *testing.T) {
 		hosts, each int
 		// again is how often the first host goes on backing up to the silent site.
 		again time.Duration
+		// large gives each snapshot a whole slot. Small ones share theirs.
+		large bool
 	}{
-		"a long history":           {1, 100, time.Hour},
-		"more datasets than slots": {4 * maxFilling, 6, time.Hour},
-		"ever newer snapshots":     {1, 6, 20 * time.Second},
-		"several of them a second": {1, 6, time.Second / 3},
+		"a long history":               {1, 100, time.Hour, false},
+		"a long history of large ones": {1, 100, time.Hour, true},
+		"many small datasets":          {4 * maxFilling, 6, time.Hour, false},
+		"more datasets than slots":     {4 * maxFilling, 6, time.Hour, true},
+		"ever newer snapshots":         {1, 6, 20 * time.Second, false},
+		"ever newer large ones":        {1, 6, 20 * time.Second, true},
+		"several of them a second":     {1, 6, time.Second / 3, false},
+		"several large ones a second":  {1, 6, time.Second / 3, true},
 	} {
 		m := newMesh(t, 3)
 		m.silent = "2"
@@ -34,7 +40,9 @@ func TestASilentSiteHoldsUpNoHistoryOfTheOthers(t *testing.T) {
 		}
 		all := slices.Clone(m.snapshots)
 		for _, snap := range all {
-			snap.Cost = smallNeed // Each takes a whole slot.
+			if c.large {
+				snap.Cost = smallNeed
+			}
 		}
 		m.publish(all...)
 		m.every(c.again, func() { m.publish(m.save(2, "0", m.data(1000))) })

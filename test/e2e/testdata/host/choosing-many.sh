@@ -26,6 +26,7 @@ restore latest --dataset system --target out
 
 exits 0 "" meshvault find -s latest --host "$HOST*" 'in-*' --json
 same "$(jq -r '.[] | . as $s | .matches[] | select(.host == $s.host and .dataset == $s.dataset) | "\(.host)/\(.dataset)"' .out | xargs)" "$HOST/system $HOST/users $HOST/users $HOST-b/system"
+same "$(jq '[.[].matches[]] | length' .out)" 4
 exits 0 "" meshvault find -s latest --host "$HOST*" "$here/etc/in-etc"
 same "$(grep -c /in-etc .out)" 2
 meshvault export latest --host "$HOST*" --to archive --json >exported
