@@ -310,3 +310,23 @@ Seed 430854 then ran with all five changes on those four cores, while other work
 Its 1,922 backups, 278 restores and 73 faults had one violation, a read that my stop broke off. Its longest collection took 43 s, and its profile had no peak.
 
 Nothing was done about the rate of freeing, or about a small backup beside a collection. Neither was measured again.
+
+## On fifteen cores
+
+Seed 430854 ran as it is written on eb137000, with fifteen cores of its own and its folders in memory. Two other records ran on the rest of the machine. **It failed, and ended after 19 minutes.** Seed 430852 was not run.
+
+It made 18,833 backups, 4,882 restores and 181 faults. Nothing was lost, no answer was wrong, and no `gc` or `check` was late. It did not reach its last checks.
+
+| Rebuild began at | Backups by then, about | Took, with the outage |
+|---|---|---|
+| 66 s | 1,400 | 75 s |
+| 310 s | 6,400 | 95 s |
+| 446 s | 9,000 | 74 s |
+| 542 s | 10,600 | 125 s |
+| 745 s | 13,400 | **Not ended after 176 s** |
+
+- **The one violation was that last rebuild.** It still had 11,542 snapshots to fetch, and 8,000 unread records. The other two sites' clocks were wrong, and one of them was rolled back meanwhile.
+- **A drain ended the run.** Two minutes after it began, the node still had shards of four packs. Its site had been rolled back under four minutes before. I did not find the cause.
+  [An upload that has lost a part](../docs/known-issues.md#with-a-go-test) can hold up a drain so, but nothing shows that it was that.
+
+The load is a closed loop, so more cores make more snapshots: 1,000 a minute here, and 30,000 by the end. To rebuild those in two minutes, a busy site must replay and fetch 250 a second. The rebuilds above managed 85 to 120.
