@@ -329,4 +329,4 @@ It made 18,833 backups, 4,882 restores and 181 faults. Nothing was lost, no answ
 - **A drain ended the run.** Two minutes after it began, the node still had shards of four packs. Its site had been rolled back under four minutes before. I did not find the cause.
   [An upload that has lost a part](../docs/known-issues.md#with-a-go-test) can hold up a drain so, but nothing shows that it was that.
 
-The load is a closed loop, so more cores make more snapshots: 1,000 a minute here, and 30,000 by the end. To rebuild those in two minutes, a busy site must replay and fetch 250 a second. The rebuilds above managed 85 to 120.
+The load is a closed loop, so more cores make more snapshots: 1,000 a minute here, and 30,000 by the end. To rebuild those in two minutes, a busy site must replay and fetch 250 a second. The rebuilds above managed at most about 120.
