@@ -4,7 +4,7 @@ A model that wrote none of the code checked the product from outside on 2027-01-
 It listed what the brief and the manual promise, ran the scripts of all earlier bugs, tried to break the newest work, and recorded a mesh under faults.
 
 **It found one loss and one wrong exit code, which are fixed, and one cost that is open.** No record shows lost data or wrong bytes.
-On [the final code](#the-record-of-the-final-code), the recorder lasted 30 minutes and reached its last checks. It found that a clash can undo more deletes than the manual says, which is open. **No drill lasted 30 minutes.**
+On [the final code](#the-record-of-the-final-code), the recorder lasted 30 minutes and reached its last checks. It found that a clash can undo more deletes than the manual says, which is open. Two drills of eight minutes passed, but **no drill lasted 30 minutes.**
 
 ## What is promised, and what checks it
 
@@ -150,11 +150,20 @@ The first wait took 205 s for the same snapshot at two other sites, so the usual
 
 No other rule was broken, no request took over a minute, and no node crashed. The slowest backup with a node out took 5.5 s, and the slowest return of a destroyed site 79 s.
 
+Two shorter drills then ran those two loads apart, with nothing else changed but the seed and the duration, on 13 cores each. **Both passed, with all their last checks,** up to the return of space.
+
+| Seed | Left out | Load | Backups | Restores | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 690051 | `images` | 8 min | 3,823 | 1,108 | 110 | None |
+| 690052 | `placement` | 8 min | 4,594 | 1,196 | 107 | None |
+
+They allowed a site four minutes to heal, twice the usual limit. Their histories were not kept, so I don't know whether each heal met the usual one. None of the three drills tested `bucket-apart`.
+
 ### The recorder
 
 **It ran for its 30 minutes and reached its last checks, with no lost data and no wrong bytes.** It made 3,475 backups and 1,786 restores, and sent 110,168 requests to S3. It had 226 faults of nodes, of which 45 cut a whole site's power, and 41 cuts of links.
 
-In the end the four sites agreed. Each was then cut off, passed `check --read-data`, and restored a random 15% of what it listed. Each read all current objects of the eight buckets, and opened their 1,696 restore points, which had every confirmed put that the buckets no longer showed.
+In the end the four sites agreed. `latest` restored for every host but one, all of whose snapshots the load had forgotten. Each site was then cut off, passed `check --read-data`, and restored a random 15% of what it listed. Each read all current objects of the eight buckets, and opened their 1,696 restore points, which had every confirmed put that the buckets no longer showed.
 The run was set to leave out the return of space after everything is forgotten, and the last checks of its other buckets.
 
 Its checker does not pass the record. It raised 140 flags:
