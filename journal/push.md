@@ -43,7 +43,7 @@ What is pushed just after a link has been cut waits in the sender's socket. If t
 
 ## Without it
 
-A review proposed to delete pushing, since one earlier pair of runs showed no gain. 0cef3206 allows no pushes. It ran in turn with 4ff692a5, three times each, on an idle machine of 32 cores.
+A review proposed to delete pushing, since one earlier pair of runs showed no gain. 3319c531 allows no pushes. It ran in turn with 4ff692a5, three times each, on an idle machine of 32 cores.
 Each figure is the mean of three nights at seed 7349, in seconds, with a sample of the restores compared.
 
 | Fleet | With pushes | Without |
