@@ -13,7 +13,7 @@ const (
 	// Base is the format of a new state, and of one that release 0.4 or an earlier one has stored.
 	Base Format = 4
 	// Latest is the highest format that this program reads.
-	Latest Format = 6
+	Latest Format = 7
 )
 
 // Previous returns the oldest format with whose programs a program of format f works together.
