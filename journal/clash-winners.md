@@ -1,4 +1,28 @@
-# A clash keeps what the winning index names
+# A clash kept what the winning index names, and no longer does
+
+Release 0.6 has the rule that the sections from [The problem](#the-problem) on describe. It is undone: a merge makes no write of its own.
+
+## Why no merge is right
+
+Two sites share objects A and B, and an index. While they are apart, one deletes A and writes an index that names B. The other deletes B and writes an index that names A. Each side is sound. Nobody wrote A or B, so both deletes must stand. Either index then names a missing object, and the store can't write a third.
+
+So a store can have two of three things: deletes that stand, an index that names only what exists, and no operator. It gives up the third.
+
+| Option | Verdict |
+|---|---|
+| Mend the rule for winners, by marking its copies | "Has won" belongs to a pair of states and not to a write, so three sides depend on the order of their merges. Of a recorder's 102 flags, 75 were the rule working as written |
+| Use it only in buckets that look like pgBackRest's | A guess, which keeps every fault for those buckets |
+| The side that deleted more wins the index | It restores the old primary's database without a word, and fails the case above |
+| **No writes in a merge, and `bucket revert`** | Any order of merges gives one state. pgBackRest needs an operator after such a failover |
+
+The rule had caused [one loss and four wrong answers](bugs/merges-wrote-objects-again.md).
+
+## Which restore point to take
+
+Sites catch up in steps, and each step of a clash leaves two points. In one failover only four of eight gave every row. "The newest point of the site to which the host moved" is not enough: once that site has merged a part of the other's deletes, its newest point is broken too.
+So `seals.Sides` picks them by their vectors. It leaves out a point that has two states which were written apart, and one that another side covers. `status` names what is left.
+
+A revert also removes the logs that the database has archived since the merge, of which it has no other copy. So the manual copies back what is missing from the state before the revert.
 
 ## The problem
 

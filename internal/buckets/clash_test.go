@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets/census"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
@@ -31,7 +33,26 @@ func (s site) awaitOnly(want map[string]string) {
 	})
 }
 
-func TestAClashKeepsWhatTheWinningIndexNamesAndCanBeReverted(t *testing.T) {
+// warnings returns what the site's status says of its buckets.
+func (s site) warnings() string {
+	var status api.SiteStatus
+	s.must(census.Census{Group: s.Lead().Group, Catalog: s.Catalog, Journal: s.Lead().Buckets.Journal}.Section(s.t.Context(), &status))
+	return fmt.Sprint(status.Warnings)
+}
+
+// sides returns the restore point that the warning of a clash names for each site.
+func (s site) sides() map[string]string {
+	sides := map[string]string{}
+	for _, named := range regexp.MustCompile(`([0-9a-f]+) \(([^,]+), `).FindAllStringSubmatch(s.warnings(), -1) {
+		if sides[named[2]] != "" {
+			s.t.Errorf("a site has two sides: %s", s.warnings())
+		}
+		sides[named[2]] = named[1]
+	}
+	return sides
+}
+
+func TestAClashUndoesNoDeleteAndCanBeRevertedToEitherSide(t *testing.T) {
 	for name, setUp := range map[string][]bucket.Change{
 		"plain":     nil,
 		"versions":  {bucket.SetVersioning{Versioning: bucket.Enabled}},
@@ -54,28 +75,29 @@ func TestAClashKeepsWhatTheWinningIndexNamesAndCanBeReverted(t *testing.T) {
 			time.Sleep(time.Second)
 			b.put("increment", []byte("+"))
 			b.put("index", []byte("full-1 increment"))
-			a.awaitSeal()
-			last := a.head().State.Root
 			m.Heal()
-			merged := map[string]string{"index": "full-1 increment", "full-1": "1", "full-2": "2", "increment": "+"}
+			merged := map[string]string{"index": "full-1 increment", "full-2": "2", "increment": "+"}
 			a.awaitOnly(merged)
 			b.awaitOnly(merged)
 
-			var ofA api.BucketPoint // The writes may cross in steps, each with a point of its own.
-			b.Eventually("the point of a's last state", func() bool {
-				return slices.ContainsFunc(b.clashPoints(), func(p api.BucketPoint) bool {
-					e, _ := b.Lookup(p.ID)
-					ofA = p
-					return e.Snapshot.Root == last
-				})
-			})
-			for _, want := range []uint64{3, 0} { // A command that has missed its answer asks again.
-				if done := meshtest.Ask(b.Site, api.RevertBucket, api.RevertBucketRequest{Point: ofA.ID.String()}); done.Changed != want {
-					t.Errorf("it changed %d keys, and not %d", done.Changed, want)
+			time.Sleep(20 * time.Second) // The writes may cross in steps, each with points of its own.
+			sides := b.sides()
+			for _, back := range []struct {
+				to      site
+				changes uint64
+				shows   map[string]string
+			}{
+				{b, 2, map[string]string{"index": "full-1 increment", "full-1": "1", "increment": "+"}},
+				{a, 4, map[string]string{"index": "full-2", "full-2": "2"}},
+				{a, 0, map[string]string{"index": "full-2", "full-2": "2"}}, // A command that has missed its answer asks again.
+			} {
+				done := meshtest.Ask(b.Site, api.RevertBucket, api.RevertBucketRequest{Point: sides[back.to.Catalog.Site]})
+				if done.Changed != back.changes {
+					t.Errorf("it changed %d keys, and not %d", done.Changed, back.changes)
 				}
+				a.awaitOnly(back.shows)
+				b.awaitOnly(back.shows)
 			}
-			a.awaitOnly(map[string]string{"index": "full-2", "full-2": "2"})
-			b.awaitOnly(map[string]string{"index": "full-2", "full-2": "2"})
 			if _, err := b.try(b.Follower(), bucket.Delete{Key: "full-1", VersionID: first.ID}); errors.Is(err, s3err.AccessDenied) != (name == "locked") {
 				t.Errorf("deleting the first version: %v", err)
 			}

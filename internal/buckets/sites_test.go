@@ -91,9 +91,10 @@ func TestABucketIsMadeAgainDuringACut(t *testing.T) {
 		for _, s := range []site{a, b} {
 			s.await("k", "b")
 			s.await("from-a", "a")
-			s.await("old", "old") // The side that has won k shows it.
-			if _, err := s.get(s.Follower(), "gone"); !errors.Is(err, s3err.NoSuchKey) {
-				t.Errorf("reading what both sides have deleted: %v", err)
+			for _, deleted := range []string{"old", "gone"} {
+				if _, err := s.get(s.Follower(), deleted); !errors.Is(err, s3err.NoSuchKey) {
+					t.Errorf("reading %s: %v", deleted, err)
+				}
 			}
 			if _, err := s.try(s.Follower(), bucket.Delete{Key: "k", VersionID: locked.ID}); !errors.Is(err, s3err.AccessDenied) {
 				t.Errorf("deleting what is locked: %v", err)

@@ -151,7 +151,6 @@ func (n *node) wire() error {
 		status.Settings(group, cat),
 		status.Placement(group, cat),
 		status.Formats(group, cat),
-		status.Clashes(group, cat),
 		buckets.Section,
 		parts.Across.Section,
 	}}

@@ -165,7 +165,8 @@ func TestWritesOnBothSidesOfACutAreMerged(t *testing.T) {
 			sides = slices.DeleteFunc(pointsAt(t, site, host, "repo"), func(p api.BucketPoint) bool { return !p.Clash })
 			return len(sides) == 2
 		})
-		if warning := clashWarning(t, site); !strings.Contains(warning, ": repo of "+host+", vault of "+host+";") {
+		warning := clashWarning(t, site)
+		if !strings.Contains(warning, "repo of "+host) || !strings.Contains(warning, "vault of "+host) || strings.Count(warning, "has a clash") != 2 {
 			t.Errorf("%s must report that clash, the delete that a lock has undone, and no other: %q", site.Name, warning)
 		}
 		for _, p := range sides {

@@ -2,7 +2,6 @@ package across
 
 import (
 	"context"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/buckets/seals"
@@ -13,31 +12,20 @@ import (
 )
 
 // merge is the taking in of one seal, over as many rounds as it needs to catch up with the site's own writes.
-type merge struct {
-	shared, begun, clashed bool
-	// otherWon says that the other seal has won a key. The site's writes do not know of that until the last round.
-	otherWon    bool
-	longestLock time.Duration
-}
+type merge struct{ shared, begun, clashed bool }
 
 // next ends a round that has merged the bucket's seal, whose state is base, with another.
-func (m *merge) next(ctx context.Context, nodes tree.Nodes, head record.ID, base tree.State, step seals.Step) (buckets.Next, error) {
+func (m *merge) next(head record.ID, base tree.State, step seals.Step) buckets.Next {
 	next, now := buckets.Next{State: step.Merged, With: []record.ID{step.Other.ID}}, clock.Now()
-	m.begun, m.clashed, m.otherWon = true, m.clashed || step.Clash.Found && !m.shared, m.otherWon || step.Clash.Won[1]
-	if m.clashed {
-		won := [2]bool{step.Clash.Won[0], m.otherWon}
-		kept, err := tree.KeepWinners(ctx, nodes, *step.Merged, [2]tree.State{base, step.Other.State}, won, m.longestLock)
-		if err != nil {
-			return buckets.Next{}, err
-		}
-		// The head's last writes may name what an earlier round has dropped, so every round adds it as a point.
-		next.State, next.Points = &kept, []catalog.Point{{Seal: head, Time: now, Clash: true}}
+	m.begun, m.clashed = true, m.clashed || step.Clash && !m.shared
+	if m.clashed { // The head's last writes may name what an earlier round has dropped, so every round adds it as a point.
+		next.Points = []catalog.Point{{Seal: head, Time: now, Clash: true}}
 	}
-	if m.clashed && step.Clash.Found {
+	if m.clashed && step.Clash {
 		next.Points = append(next.Points, catalog.Point{Seal: step.Other.ID, Time: now, Clash: true})
 	}
 	if step.Other.State.Covers(*step.Merged) { // The head was only too old to compare, so no test for a clash has run.
-		return next, nil
+		return next
 	}
 	next.CatchUp = func(sealed record.ID, merged tree.State) buckets.Chooser {
 		return func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
@@ -45,11 +33,10 @@ func (m *merge) next(ctx context.Context, nodes tree.Nodes, head record.ID, base
 			if err != nil {
 				return buckets.Next{}, err
 			}
-			clash.Won[0], clash.Won[1] = clash.Won[1], clash.Won[0] // MergeSince takes the site's own state as theirs.
-			next, err := m.next(ctx, nodes, head, state, seals.Step{Other: &seals.Seal{ID: sealed, State: merged}, Merged: &again, Clash: clash})
+			next := m.next(head, state, seals.Step{Other: &seals.Seal{ID: sealed, State: merged}, Merged: &again, Clash: clash})
 			next.Like = sealed
-			return next, err
+			return next, nil
 		}
 	}
-	return next, nil
+	return next
 }

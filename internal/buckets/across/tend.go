@@ -132,7 +132,7 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 	err := t.Buckets.Replace(ctx, id, func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
 		var v *view
 		t.Group.Look(func(r kv.Reader) { // Replace may have sealed more writes.
-			v, m.shared, m.longestLock = look(r, t.Catalog, id), isShared(r, id), catalog.LongestLock(r)
+			v, m.shared = look(r, t.Catalog, id), isShared(r, id)
 		})
 		// A site that goes on writing expires its seal within seconds, but a clash needs it until the merge has ended.
 		if other := v.ToAdopt(); other != nil && v.Head != nil && !other.State.Covers(v.Head.State) {
@@ -145,7 +145,7 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 		case step.Merged == nil:
 			return buckets.Next{Switch: step.Other.ID}, nil
 		}
-		return m.next(ctx, nodes, head, state, step)
+		return m.next(head, state, step), nil
 	})
 	rest := wait.Times(restFactor, began, longestRest)
 	if m.clashed && err == nil {

@@ -229,6 +229,7 @@ func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.Buckets
 func (c Census) Section(_ context.Context, s *api.SiteStatus) error {
 	totals := api.BucketTotals{BucketFigures: api.BucketFigures{Behind: api.Lags{}}}
 	c.Group.Look(func(r kv.Reader) {
+		c.warnOfClashes(r, s)
 		counts := c.Catalog.Buckets.Counts(r)
 		totals.Listed, totals.Expired = counts.Visible, counts.Trashed
 		for _, site := range c.Catalog.Mesh.Placement(r).AllKeepers() {

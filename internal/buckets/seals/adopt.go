@@ -13,8 +13,8 @@ type Step struct {
 	Other *Seal
 	// Merged, if set, must be sealed with the head and Other as its parents. Otherwise Other becomes the head.
 	Merged *tree.State
-	// If a Clash is found, the head and Other must become restore points, in the same step.
-	Clash tree.Clash
+	// Clash says that the head and Other must become restore points, in the same step.
+	Clash bool
 }
 
 // ToAdopt returns a seal that the site lists and has yet to take in, or nil. It prefers one that needs no merge.

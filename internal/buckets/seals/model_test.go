@@ -110,7 +110,7 @@ func TestSeededHistoriesKeepThePromises(t *testing.T) {
 
 		"a program beside logs":      {scenario{weights: backups, length: 100}, []string{"clash"}, "broken"},
 		"failover":                   {scenario{weights: failover, length: 150}, []string{"broken"}, ""},
-		"failover with one index":    {scenario{weights: failover, length: 150, rewritesIndex: true}, []string{"broken", "written again"}, ""},
+		"failover with one index":    {scenario{weights: failover, length: 150, rewritesIndex: true}, []string{"broken"}, ""},
 		"one index, and logs beside": {scenario{weights: backups, length: 100, rewritesIndex: true}, nil, "broken"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -15,21 +15,20 @@ import (
 type violation string
 
 const (
-	linear      violation = "Linear: a site's own write is not current"
-	causal      violation = "Prefix: a site shows a write without an earlier one"
-	faithful    violation = "Prefix: a state is not that of its writes"
-	forwards    violation = "Prefix: a site went back"
-	same        violation = "Same: the sites differ in the end"
-	surviving   violation = "Same: a write that a surviving site had is lost"
-	apart       violation = "Apart: a clash was missed or made up"
-	rewind      violation = "Rewind: a removed version is gone"
-	locked      violation = "Locked: a locked version is gone"
-	revived     violation = "Deleted: a version is back although no lock kept it"
-	settings    violation = "Deleted: a bucket has the settings of one that was removed"
-	kept        violation = "Saved and Kept: an object lacks its bytes"
-	winnerLacks violation = "Apart: the merge lacks an object that its winning side shows"
-	unusable    violation = "the program's bucket is broken"
-	unreported  violation = "the program's bucket is broken without a clash"
+	linear     violation = "Linear: a site's own write is not current"
+	causal     violation = "Prefix: a site shows a write without an earlier one"
+	faithful   violation = "Prefix: a state is not that of its writes"
+	forwards   violation = "Prefix: a site went back"
+	same       violation = "Same: the sites differ in the end"
+	surviving  violation = "Same: a write that a surviving site had is lost"
+	apart      violation = "Apart: a clash was missed or made up"
+	rewind     violation = "Rewind: a removed version is gone"
+	locked     violation = "Locked: a locked version is gone"
+	revived    violation = "Deleted: a version is back although no lock kept it"
+	settings   violation = "Deleted: a bucket has the settings of one that was removed"
+	kept       violation = "Saved and Kept: an object lacks its bytes"
+	unusable   violation = "the program's bucket is broken"
+	unreported violation = "the program's bucket is broken without a clash"
 )
 
 func (w *world) require(ok bool, v violation) {

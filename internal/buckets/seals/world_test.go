@@ -239,10 +239,9 @@ func (w *world) adopt(x *site) bool {
 	default:
 		w.note(x, "merges %s", other.ID.Short())
 		x.state, x.ops = *step.Merged, x.ops.with(other.ops)
-		w.checkClash(step.Clash.Found, ours, other, x.ops)
-		if w.deviateInClash(x, step.Clash.Found, ours, other) {
+		w.checkClash(step.Clash, ours, other, x.ops)
+		if w.deviateInClash(x, step.Clash, ours, other) {
 			w.reached["clash"]++
-			w.keepWinners(x, step.Clash.Won, ours, other)
 			w.clashes = append(w.clashes, ours, other)
 			w.makePoint(x, ours)
 			w.makePoint(x, other)

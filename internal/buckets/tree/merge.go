@@ -11,36 +11,30 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
-// Clash is what a merge has found out about its two sides.
-type Clash struct {
-	Found bool
-	// Won says, for ours and for theirs, that the sides wrote different bytes to some key and that this side's object is now the current one.
-	Won [2]bool
-}
-
 // Merge returns the state that has the writes of both. Its work grows with their difference, and its memory with the versions of one key.
 //
 // They clash if each has a write that the other lacks, and the result drops or replaces an object that either shows.
 // That needs no common key: one may have pruned the data that the other's new index names.
-// They also clash if one gets an object under a key at which it has deleted one, or a backup under a lock of restic. A clash does not change the result, but see KeepWinners.
-func Merge(ctx context.Context, nodes Nodes, ours, theirs State) (merged State, clash Clash, err error) {
+// They also clash if one gets an object under a key at which it has deleted one, or a backup under a lock of restic.
+// A clash does not change the result, which depends only on the set of writes: a merge makes none of its own.
+func Merge(ctx context.Context, nodes Nodes, ours, theirs State) (merged State, clash bool, err error) {
 	return (&merger{nodes: nodes}).merge(ctx, ours, theirs)
 }
 
 // MergeSince is Merge for two states that were both made from base, where ours has no write that theirs has gained since.
 // Its work grows only with the versions of the keys that theirs has changed, and it looks for a clash only in those.
-func MergeSince(ctx context.Context, nodes Nodes, base, ours, theirs State) (merged State, clash Clash, err error) {
+func MergeSince(ctx context.Context, nodes Nodes, base, ours, theirs State) (merged State, clash bool, err error) {
 	since, err := readFolders(ctx, nodes, base.Root)
 	if err != nil {
-		return State{}, Clash{}, err
+		return State{}, false, err
 	}
 	return (&merger{nodes: nodes, base: map[string]manifest.Entry{since.versions.Name: since.versions, since.removed.Name: since.removed}}).merge(ctx, ours, theirs)
 }
 
-func (m *merger) merge(ctx context.Context, ours, theirs State) (merged State, clash Clash, err error) {
+func (m *merger) merge(ctx context.Context, ours, theirs State) (merged State, clash bool, err error) {
 	for side, s := range []State{ours, theirs} {
 		if m.seen[side], err = s.Vector(ctx, m.nodes); err != nil {
-			return State{}, Clash{}, err
+			return State{}, false, err
 		}
 	}
 	switch {
@@ -50,7 +44,7 @@ func (m *merger) merge(ctx context.Context, ours, theirs State) (merged State, c
 		merged = theirs
 	default:
 		if merged, err = m.trees(ctx, ours, theirs); err != nil {
-			return State{}, Clash{}, err
+			return State{}, false, err
 		}
 	}
 	all := maps.Clone(m.seen[0])
@@ -61,7 +55,7 @@ func (m *merger) merge(ctx context.Context, ours, theirs State) (merged State, c
 		Recent: recent(all, slices.Concat(heads[:]...), interleave(ours.Writes.Recent, theirs.Writes.Recent)),
 	}
 	merged.Setups = surviving([2][]Setup{ours.Setups, theirs.Setups}, m.seen, func(u Setup) record.Dot { return u.Born })
-	return merged, Clash{Found: m.clash, Won: m.won}, nil
+	return merged, m.clash, nil
 }
 
 func interleave(a, b []record.Dot) (both []record.Dot) {
@@ -77,7 +71,6 @@ type merger struct {
 	seen   [2]record.Vector
 	totals Totals
 	clash  bool
-	won    [2]bool
 	// restic says that they differ in a lock or a snapshot of restic.
 	restic bool
 	// base has the key lists of the base of MergeSince, by name.
@@ -211,8 +204,8 @@ func (m *merger) removed(ctx context.Context, ours, theirs manifest.Entry) (mani
 func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry, removed [2]manifest.Entry) (manifest.Entry, error) {
 	out := &editor{nodes: m.nodes, dir: ours, count: m.totals.count}
 	around := manifest.NewCursor(m.nodes, &ours)
-	forDeletes, forWinners := m.cursors(removed[0], removed[1]), m.cursors(removed[0], removed[1]) // A cursor can't go back.
-	var differing []pair                                                                           // of one key
+	forDeletes := m.cursors(removed[0], removed[1])
+	var differing []pair // of one key
 	settle := func() error {
 		if len(differing) == 0 {
 			return nil
@@ -222,9 +215,6 @@ func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry, remo
 			return err
 		}
 		if err := m.noteLostDelete(ctx, forDeletes, all); err != nil {
-			return err
-		}
-		if err := m.noteWinner(ctx, forWinners, all); err != nil {
 			return err
 		}
 		return m.key(ctx, out, all)

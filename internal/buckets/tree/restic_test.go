@@ -36,8 +36,8 @@ func TestABackupThatAppearsUnderResticsLockIsAClash(t *testing.T) {
 			_, there := n.Merge(theirs, ours)
 			begun, _ := n.Merge(base, theirs)
 			_, meanwhile, err := tree.MergeSince(t.Context(), n, base, begun, ours)
-			if err != nil || here != c.clash || there != c.clash || meanwhile.Found != c.clash {
-				t.Errorf("%s, %+v: a clash here: %t, there: %t, during a merge: %t, %v", name, settings, here, there, meanwhile.Found, err)
+			if err != nil || here != c.clash || there != c.clash || meanwhile != c.clash {
+				t.Errorf("%s, %+v: a clash here: %t, there: %t, during a merge: %t, %v", name, settings, here, there, meanwhile, err)
 			}
 		}
 	}

@@ -45,7 +45,7 @@ func TestAMergeThatCatchesUpEndsAsOneThatBeganLater(t *testing.T) {
 			base := ours
 			ours = a.scribble(n, random, base)
 			next, clash, err := tree.MergeSince(t.Context(), n, base, merged, ours)
-			merged, clashed = n.Done(next, err), clashed || clash.Found
+			merged, clashed = n.Done(next, err), clashed || clash
 			want, mustClash := n.Merge(ours, theirs)
 			want.Writes.Recent = merged.Writes.Recent // Its order tells how it was merged.
 			if !reflect.DeepEqual(merged, want) || mustClash && !clashed {
@@ -63,7 +63,7 @@ func TestCatchingUpReadsOnlyTheLatestChanges(t *testing.T) {
 	ours := n.Apply(base, randomPuts(random, a, 3)...)
 	before := n.Read.Load()
 	merged, clash, err := tree.MergeSince(t.Context(), n, base, merged, ours)
-	if read := n.Read.Load() - before; err != nil || clash.Found || merged.Totals.Objects != 20_003 || read > 100 {
-		t.Errorf("it read %d nodes, and gave %+v, clash %t: %v", read, merged.Totals, clash.Found, err)
+	if read := n.Read.Load() - before; err != nil || clash || merged.Totals.Objects != 20_003 || read > 100 {
+		t.Errorf("it read %d nodes, and gave %+v, clash %t: %v", read, merged.Totals, clash, err)
 	}
 }

@@ -48,11 +48,7 @@ func (j *judge) checkObjects(b *bucket) {
 			}
 			o := b.byETag[listed.ETag]
 			j.expect(BucketSame, o != nil && o.Key == listed.Key, e, "%s lists %v in %s, which nobody put", e.Site, listed, b.name)
-			was := first[listed.ETag]
-			if o != nil && was.Version != listed.Version && b.mayBeWrittenAgain(o, e) {
-				was.Version = listed.Version
-			}
-			j.expect(BucketSame, listed == was, e, "%s lists %v in %s, which was %v before", e.Site, listed, b.name, first[listed.ETag])
+			j.expect(BucketSame, listed == first[listed.ETag], e, "%s lists %v in %s, which was %v before", e.Site, listed, b.name, first[listed.ETag])
 		}
 	}
 	for _, e := range b.byKind[Get] {
@@ -126,7 +122,7 @@ func (j *judge) checkReflects(p Promise, b *bucket, listing *Event, m moment) {
 		case o.locked.at(m):
 			j.expect(BucketLocked, shown[o] > 0, listing, "%s lacks %v of %s, which %s had locked", listing.Site, o.Object, b.name, m.site)
 		case shown[o] > 0 && o.written.at(m):
-			mayShow := !o.removed.at(m) || len(begunBy(o.locks, listing.End)) > 0 || b.mayBeWrittenAgain(o, listing)
+			mayShow := !o.removed.at(m) || len(begunBy(o.locks, listing.End)) > 0
 			j.expect(p, mayShow, listing, "%s lists %v of %s, which was gone at %s", listing.Site, o.Object, b.name, m.site)
 		case o.written.at(m) && len(begunBy(o.deletes, listing.End)) == 0:
 			j.expect(p, o.put.Replaces && keys[o.Key], listing, "%s lacks %v of %s, which %s had", listing.Site, o.Object, b.name, m.site)

@@ -74,8 +74,8 @@ func (n *Nodes) Apply(s tree.State, writes ...tree.Write) tree.State {
 
 // Merge is tree.Merge.
 func (n *Nodes) Merge(ours, theirs tree.State) (merged tree.State, clash bool) {
-	merged, found, err := tree.Merge(context.Background(), n, ours, theirs)
-	return n.Done(merged, err), found.Found
+	merged, clash, err := tree.Merge(context.Background(), n, ours, theirs)
+	return n.Done(merged, err), clash
 }
 
 // Versions returns all that a state shows. The caller must not change it.

@@ -1,47 +1,15 @@
 package tree
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 )
-
-// KeepWinners returns a merged state that also has, as new writes, the objects that a winning side shows and the merge has taken away.
-// A key that both sides wrote may be a program's index, and the one that has won may name any object that its side shows.
-//
-// The result depends only on the two sides, in either order, so sites that merge the same seals make the same writes.
-func KeepWinners(ctx context.Context, nodes Nodes, merged State, sides [2]State, won [2]bool, longestLock time.Duration) (_ State, err error) {
-	if bytes.Compare(sides[0].Root[:], sides[1].Root[:]) > 0 {
-		slices.Reverse(sides[:])
-		slices.Reverse(won[:])
-	}
-	both := chunk.Sum(fmt.Append(nil, sides[0].Root, sides[1].Root, won, longestLock))
-	r := &rewriter{nodes: nodes, state: merged, last: record.Dot{Log: record.Log(binary.BigEndian.Uint64(both[:]))}, longestLock: longestLock}
-	for side, winner := range sides {
-		if !won[side] {
-			continue
-		}
-		err := r.eachDifference(ctx, winner, func(has, wanted *version) error {
-			if !isObject(wanted) || isObject(has) && has.id <= wanted.id { // A later object has replaced it.
-				return nil
-			}
-			return r.put(ctx, wanted, wanted.modified)
-		})
-		if err != nil {
-			return State{}, err
-		}
-	}
-	return r.state, nil
-}
 
 // Revert returns s after the writes that make each key show the object that it has in an earlier state, or none.
 // They are the first writes of log, and follow S3's rules: a bucket with versions keeps them all. It also returns their number.
