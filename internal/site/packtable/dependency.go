@@ -3,6 +3,7 @@ package packtable
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -51,6 +52,24 @@ func (e *edit) addDependencies(p *Pack, n Number) error {
 		e.tx.Set(key(kindDependent, l.Pack, n), nil)
 	}
 	return nil
+}
+
+// WithBases returns some packs and those on which they depend, but for any that have left the table.
+func WithBases(r kv.Reader, numbers []Number) (packs []*Pack) {
+	numbers, seen := slices.Clone(numbers), map[Number]bool{}
+	for i := 0; i < len(numbers); i++ {
+		if seen[numbers[i]] {
+			continue
+		}
+		seen[numbers[i]] = true
+		if p := Get(r, numbers[i]); p != nil {
+			packs = append(packs, p)
+			for _, base := range p.Dependencies {
+				numbers = append(numbers, base.Pack)
+			}
+		}
+	}
+	return packs
 }
 
 // Dependents yields the packs that depend on pack n, in order.

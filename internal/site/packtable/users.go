@@ -104,6 +104,19 @@ func UsersOf(r kv.Reader, packs iter.Seq[Number]) func(Host) bool {
 	return func(host Host) bool { return users[everyHost] || users[host] || UsesAny(r, host) }
 }
 
+// InUse reports whether the gate has let anything refer to a chunk in pack n, or to a patch whose base is in it.
+func InUse(r kv.Reader, n Number) bool {
+	if usedByAll(r, n) || FirstUser(r, n) != 0 {
+		return true
+	}
+	for dependent := range Dependents(r, n) {
+		if InUse(r, dependent) {
+			return true
+		}
+	}
+	return false
+}
+
 // FirstUser returns the lowest of the hosts that use pack n, or zero.
 func FirstUser(r kv.Reader, n Number) Host {
 	for k := range kv.Prefix(r, key(kindUser, n)) {

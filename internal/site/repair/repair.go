@@ -93,6 +93,7 @@ func (r *Repair) Run(ctx context.Context) {
 	scrub.Go(func() { r.scrubForever(ctx) })
 	scrub.Go(func() { r.recoverForever(ctx) })
 	scrub.Go(func() { r.store.Group.WhileLeader(ctx, r.forgetRemoved) })
+	scrub.Go(func() { r.store.Group.WhileLeader(ctx, r.moveStuckForever) })
 	for r.store.Group.WaitReady(ctx) == nil && (r.pass(ctx) && ctx.Err() == nil || r.store.Group.Rest(ctx, max(lookEvery, r.rest))) {
 		if time.Since(r.sampled) > time.Second {
 			r.settled, r.settling, r.sampled = r.settling, r.store.Group.Applied(), time.Now()

@@ -2,9 +2,11 @@ package repair
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
@@ -45,5 +47,18 @@ func TestAFullSiteSpendsNoRoomOnAThirdSpare(t *testing.T) {
 	p.groups[""], p.nodes = g, p.nodes[1:]
 	if work := p.assess().backlogs(); len(work) != 1 || work[0].third || work[0].data != 8 || len(work[0].targets) != 10 {
 		t.Errorf("the work is %+v", work)
+	}
+}
+
+func TestANodeWithAFullDataFolderGetsAShardThatNoOtherCanTake(t *testing.T) {
+	for _, c := range []struct{ nodes, full, shards int }{{3, 1, 3}, {4, 1, 3}, {4, 2, 3}, {3, 2, 0}} {
+		p := filled(c.nodes, nodeSize, 1, 3)
+		for _, n := range p.nodes[:c.full] {
+			n.Report.Space.Folder = shard.Folder{Size: 1 << 30}
+		}
+		_, nodes, err := new(stripe.Stripes).Place(roster.NewView(0, p.nodes), packSize, false, nil)
+		if len(nodes) != c.shards || slices.Contains(nodes, nil) || (err == nil) != (c.shards > 0) {
+			t.Errorf("%+v: the nodes are %v, with %v", c, nodes, err)
+		}
 	}
 }

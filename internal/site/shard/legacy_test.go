@@ -115,7 +115,7 @@ func TestTheFirstReleasesFolderCanBecomeADisk(t *testing.T) {
 func TestOnlyADropDuringItsMoveTakesTheCopyOfAFileOfTheFirstRelease(t *testing.T) {
 	n, names := upgraded(t, "/disks/a")
 	m := &mover{s: n.Store}
-	runs, _, err := m.plan()
+	runs, _, err := m.plan(m.s.disks.rooms())
 	check(t, err)
 	var records []*record
 	for _, l := range runs[0] {

@@ -51,10 +51,11 @@ func (s *Store) moveForever(ctx context.Context) {
 	m := &mover{s: s, emptied: time.Now()}
 	for {
 		m.takeDestaging()
-		runs, urgent, err := m.plan()
+		rooms := s.disks.rooms()
+		noDisk := len(rooms) == 0
+		runs, urgent, err := m.plan(rooms)
 		var moved int64
 		var moves errgroup.Group
-		rooms := s.disks.rooms()
 		for i, run := range runs {
 			d := choose(rooms, sizeOfRun(run))
 			if d == nil {
@@ -68,12 +69,13 @@ func (s *Store) moveForever(ctx context.Context) {
 			moves.Go(func() error { return m.move(ctx, run, d, urgent) })
 		}
 		err = errors.Join(err, moves.Wait())
+		m.noteStuck(noDisk || err != nil)
 		switch m.noteMoved(moved, err); {
 		case ctx.Err() != nil:
 			return
 		case err != nil:
 			s.log.Warn("can't move shards to a disk yet", "error", err)
-			wait.Sleep(ctx, failingFor)
+			m.rest(ctx)
 		case len(runs) > 0:
 			s.wakeTidier()
 		default:
@@ -83,9 +85,8 @@ func (s *Store) moveForever(ctx context.Context) {
 }
 
 // plan returns the next runs, and whether they must go ahead of reads.
-func (m *mover) plan() (runs [][]load, urgent bool, err error) {
+func (m *mover) plan(targets map[*disk]room) (runs [][]load, urgent bool, err error) {
 	s := m.s
-	targets := s.disks.rooms()
 	width := min(len(targets), movers)
 	volumes, urgent, whole := m.sources(targets)
 	var run []load

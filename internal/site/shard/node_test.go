@@ -188,7 +188,7 @@ func (n *node) settle() error {
 		for _, d := range n.disks.all() {
 			d.queue.served.Store(0)
 		}
-		runs, _, err := m.plan()
+		runs, _, err := m.plan(m.s.disks.rooms())
 		for _, run := range runs {
 			err = errors.Join(err, m.move(ctx, run, choose(n.disks.rooms(), sizeOfRun(run)), false))
 		}

@@ -157,7 +157,7 @@ func TestADiskWhoseReadsHangStopsCounting(t *testing.T) {
 func (n *node) moveWith(m *mover) {
 	for {
 		n.lastPut.Store(0)
-		runs, _, err := m.plan()
+		runs, _, err := m.plan(m.s.disks.rooms())
 		check(n.t, err)
 		if len(runs) == 0 {
 			return

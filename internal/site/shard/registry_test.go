@@ -282,7 +282,7 @@ func TestADiskDrainsAlthoughWritesNeverPause(t *testing.T) {
 	check(t, errors.Join(n.Registry.AddDisk("/disks/b"), n.Registry.RemoveDisk("/disks/a")))
 	n.lastPut.Store(time.Now().Add(time.Hour).UnixNano())
 	m := &mover{s: n.Store, emptied: time.Now().Add(-2 * lingering)}
-	runs, _, err := m.plan()
+	runs, _, err := m.plan(m.s.disks.rooms())
 	check(t, err)
 	expect(t, "runs that are due", len(runs), 1)
 }

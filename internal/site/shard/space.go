@@ -25,9 +25,14 @@ type Space struct {
 	Folder  Folder `cbor:",omitzero"`
 }
 
-// Takes reports whether a shard of the given size fits.
+// Takes reports whether the node has room for a shard of the given size, and for its part of the index.
 func (s Space) Takes(size uint32, reserve bool) bool {
-	return s.Failure == "" && (FileSize(size) <= s.Free && !s.Folder.Full() || reserve && FileSize(size) <= s.Reserve)
+	return s.Fits(size, reserve) && (reserve || !s.Folder.Full())
+}
+
+// Fits reports whether its disks have room for the shard.
+func (s Space) Fits(size uint32, reserve bool) bool {
+	return s.Failure == "" && (FileSize(size) <= s.Free || reserve && FileSize(size) <= s.Reserve)
 }
 
 // Kept returns the last of some room, which is for a site's own backups. It holds many packs unless the room is tiny.

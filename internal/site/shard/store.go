@@ -103,6 +103,10 @@ type Store struct {
 	// destageMu guards destaging, which is the wait that the mover has yet to take up.
 	destageMu sync.Mutex
 	destaging *destaging
+	// resting, which it guards too, says that the mover has failed and waits to try again.
+	resting bool
+	// stuck is what Stuck returns.
+	stuck atomic.Int64
 	// bringing holds a token while BringToDisks moves a run.
 	bringing  chan struct{}
 	mapDamage chan error
@@ -191,7 +195,7 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 		return fmt.Errorf("shard %s is stored already, on a disk that is away", n)
 	}
 	size, rooms := uint32(len(data)), s.disks.rooms()
-	if space := s.space(rooms); !space.Takes(size, how.Reserve) || how.StandIn && !space.FitsBesideKept(size) {
+	if space := s.space(rooms); !space.Fits(size, how.Reserve) || how.StandIn && !space.FitsBesideKept(size) {
 		return fmt.Errorf("%w: %s", ErrFull, cmp.Or(space.Failure, "it is full"))
 	}
 	r, sums := newRecord(header{name: n, label: label, metadata: cmp.Or(how.Metadata, label.Trailer), size: size}, data)

@@ -3,8 +3,6 @@ package statecopy
 import (
 	"context"
 	"time"
-
-	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 // Busy reports whether this node leads a round, or its rounds have lately needed rests. To Prepare would then hold up those who wait.
@@ -23,5 +21,5 @@ func (c *Copies) Prepare(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lag)
 	defer cancel()
-	ask(ctx, c, destageMethod, new(roster.Laggards), c.Roster.View().Where(func(n *roster.Node) bool { return n.Up }), c.Group.Applied())
+	c.TakeCensus(ctx)
 }

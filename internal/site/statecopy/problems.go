@@ -16,8 +16,16 @@ func Problems(v *roster.View) (problems []string) {
 	if tooFewTake(v, refusesCopy) {
 		problems = append(problems, "too few disks take the copy of the site's catalog, so no backup or change is confirmed; free some space on the disks, or replace them")
 	}
+	if slices.ContainsFunc(up, func(n *roster.Node) bool { return n.Report.RefusesForFlash }) {
+		problems = append(problems, "too few disks take the shards of new data from flash, so no backup or change is confirmed; "+
+			"free some space on the disks, bring them back, or add others")
+	}
 	var files []string
 	for _, n := range up {
+		if isStuck(n) {
+			problems = append(problems, fmt.Sprintf("%s can't move %s of shards from flash to its disks; they go to other nodes' disks if those have room",
+				n.Name, text.Bytes(n.Report.StuckOnFlash)))
+		}
 		if n.Report.LeftBehind > 0 {
 			problems = append(problems, fmt.Sprintf("%s has yet to move %s of shards from its data folder to its disks, and they would be lost with that folder; add a disk if they have too little room",
 				n.Name, text.Bytes(n.Report.LeftBehind)))

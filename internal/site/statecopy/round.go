@@ -3,7 +3,6 @@ package statecopy
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/domain"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -20,9 +20,7 @@ import (
 var (
 	// settleMethod returns a settled position that is no earlier than the one asked for.
 	settleMethod = rpc.Method[consensus.Position, consensus.Position]{Path: "/store/state/settle", Allow: rpc.SiteNodes}
-	// destageMethod moves a node's shards from flash to its disks, and says whether its copy can go to a position.
-	destageMethod = rpc.Method[consensus.Position, readiness]{Path: "/store/state/destage", Allow: rpc.SiteNodes}
-	// saveMethod takes its copy there.
+	// saveMethod takes a node's copy to a position.
 	saveMethod = rpc.Method[consensus.Position, rpc.Empty]{Path: "/store/state/save", Allow: rpc.SiteNodes}
 )
 
@@ -65,7 +63,7 @@ type outcome struct {
 // A round ends in a refusal if the disks do not take its position. The codes tell the two kinds apart across the wire.
 var (
 	errNoCopy  = rpc.Errorf(rpc.Full, "too few disks take the copy of its catalog")
-	errOnFlash = rpc.Errorf(rpc.DisksAway, "the disks of more nodes than parity covers take no shards")
+	errOnFlash = rpc.Errorf(rpc.DisksAway, "too few of its disks take the shards that are on flash")
 )
 
 func isRefusal(err error) bool {
@@ -119,31 +117,44 @@ func (c *Copies) lead(ctx context.Context, at consensus.Position) error {
 
 // round tries to settle a position that this node has applied.
 func (c *Copies) round(ctx context.Context, at consensus.Position) (refusal error) {
-	view, began := c.Roster.View(), time.Now()
-	nodes := view.Where(func(n *roster.Node) bool { return n.Up || c.Group.Up(n.ID) })
-	answers, stuck := ask(ctx, c, destageMethod, &c.rounds.slowToDestage, nodes, at)
-	some := func(r readiness) bool { return slices.Contains(slices.Collect(maps.Values(answers)), r) }
-	// The shards of a node that is Gone have been made again elsewhere, or soon will be.
-	lacking := view.Where(func(n *roster.Node) bool { _, destaged := answers[n]; return !destaged && !n.Gone })
-	promised := restsOnDisks(view, func(n *roster.Node) bool { return answers[n] == diskless })
-	if promised && stuck > 0 && len(lacking) > pack.Spares && ctx.Err() == nil {
+	began := time.Now()
+	census, forbidden := c.census(ctx, &c.rounds.slowToDestage, at), false
+	if len(census.onFlash) > 0 {
+		// The packs must be judged in the very state that is saved, since repair may have moved their shards in a later one.
+		c.Group.View(func(r kv.Reader, now consensus.Position) {
+			at, census = now, c.census(ctx, &c.rounds.slowToDestage, now)
+			forbidden = census.forbids(r)
+		})
+	}
+	view, answers, promised := census.view, census.answers, census.Promised()
+	if ctx.Err() != nil {
+		return nil
+	} else if promised && (forbidden || census.tooManyUnknown()) {
+		c.refusedForFlash.Store(new(time.Now()))
 		return errOnFlash
 	}
+	c.refusedForFlash.Store(nil)
+	answering := func(r readiness) []*roster.Node {
+		return view.Where(func(n *roster.Node) bool { answer, answered := answers[n]; return answered && answer.Readiness == r })
+	}
+	some := func(r readiness) bool { return len(answering(r)) > 0 }
 	least := leastCopies(len(view.Where(func(n *roster.Node) bool {
 		answer, answered := answers[n]
-		return answered && answer != diskless && hasDisk(n)
+		return answered && answer.Readiness != diskless && hasDisk(n)
 	})))
-	able := slices.DeleteFunc(nodes, func(n *roster.Node) bool { return answers[n] != ready })
-	able, c.rounds.count = inTurn(view.Layout, able, c.rounds.count), c.rounds.count+1
+	able := inTurn(view.Layout, answering(ready), c.rounds.count)
+	c.rounds.count++
 	slices.SortStableFunc(able, func(a, b *roster.Node) int { return c.rank(a) - c.rank(b) })
-	saved, destaged := 0, time.Now()
+	saved, counted := 0, time.Now()
 	for saved < copies && len(able) > 0 {
 		count := min(copies-saved, len(able))
-		written, _ := ask(ctx, c, saveMethod, &c.rounds.slowToSave, able[:count], at)
+		written, _ := ask(ctx, &c.rounds.slowToSave, able[:count], func(ctx context.Context, n *roster.Node) (*rpc.Empty, error) {
+			return saveMethod.Call(ctx, c.Client, n.Addr, &at)
+		})
 		saved, able = saved+len(written), able[count:]
 	}
-	c.rounds.saving = time.Since(destaged)
-	c.Log.Debug("settled a round", "at", at, "copies", saved, "destage", destaged.Sub(began), "save", c.rounds.saving)
+	c.rounds.saving = time.Since(counted)
+	c.Log.Debug("settled a round", "at", at, "copies", saved, "destage", counted.Sub(began), "save", c.rounds.saving)
 	switch {
 	case ctx.Err() != nil:
 	case saved < copies && some(soon), saved < least && promised && some(later):
@@ -194,7 +205,8 @@ func (c *Copies) rank(n *roster.Node) int {
 
 // ask calls some nodes at once, and returns the answers of those that succeed, and how many fail. Once two have answered, the last node
 // gets as long again as the others took, or roster.Patience. If it has lately missed that, it gets no time.
-func ask[Resp any](ctx context.Context, c *Copies, m rpc.Method[consensus.Position, Resp], slow *roster.Laggards, nodes []*roster.Node, at consensus.Position) (_ map[*roster.Node]Resp, failed int) {
+func ask[Resp any](ctx context.Context, slow *roster.Laggards, nodes []*roster.Node, call func(context.Context, *roster.Node) (*Resp, error),
+) (_ map[*roster.Node]Resp, failed int) {
 	type arrival struct {
 		from *roster.Node
 		resp *Resp
@@ -208,7 +220,7 @@ func ask[Resp any](ctx context.Context, c *Copies, m rpc.Method[consensus.Positi
 		go func() {
 			bound, cancel := n.Bind(calls)
 			defer cancel()
-			resp, err := m.Call(bound, c.Client, n.Addr, &at)
+			resp, err := call(bound, n)
 			if err == nil && time.Since(began) < roster.Patience {
 				slow.Clear(n.ID)
 			}

@@ -3,13 +3,13 @@
 // Each node that has a disk of its own keeps a copy of the site's replicated state there. A position
 // of the site's log is settled once the shards that were stored before it have left flash, and three copies have reached it.
 //
-//   - A copy goes no further than a position whose shards have left flash. So it names nothing that the disks lack.
+//   - A copy goes no further than a position at which each pack that is in use could come back from the disks.
 //   - A node deletes a shard only once the position that gave it up is settled. So no newest copy names one that is gone.
 //   - Whoever must not be forgotten calls [Copies.Settle] before it answers. All else is settled within seconds.
 //
-// Settling waits for no node that is down or has no working disk, and not long for the last one, just as the write of a pack does.
-// Each such node counts as one of the two whose disks may be missing. But nothing is settled that the disks could not bring back even if none went missing,
-// and nothing on one copy while the disks of two other nodes refuse theirs.
+// Settling waits for no node that is down, and not long for the last one, just as the write of a pack does. A node whose disks
+// take no shards names those that it has on flash, and the round judges their packs: see [Census]. Each such node counts as one
+// of the two whose disks may be missing. Nothing is settled on one copy while the disks of two other nodes refuse theirs.
 package statecopy
 
 import (
@@ -57,6 +57,8 @@ type Copies struct {
 	rounds rounds
 	// settled is the last position that this node knows to be.
 	settled atomic.Uint64
+	// refusedForFlash is when a round that it led last ended in errOnFlash, unless one has settled since.
+	refusedForFlash atomic.Pointer[time.Time]
 	// admitted is the bytes of the deletes that AdmitDeletes has let in, and that are not done.
 	admitted atomic.Int64
 }
@@ -71,6 +73,10 @@ func New(cfg Config) *Copies {
 	destageMethod.Handle(cfg.Mux, func(ctx context.Context, at *consensus.Position) (*readiness, error) {
 		err := cfg.Shards.Destage(ctx)
 		return new(c.own.readiness(*at)), err
+	})
+	onFlashMethod.Handle(cfg.Mux, func(ctx context.Context, at *consensus.Position) (*destaged, error) {
+		names, err := cfg.Shards.OnFlash(ctx)
+		return &destaged{c.own.readiness(*at), names}, err
 	})
 	saveMethod.Handle(cfg.Mux, func(ctx context.Context, at *consensus.Position) (*rpc.Empty, error) {
 		return &rpc.Empty{}, c.own.save(ctx, *at)
@@ -100,6 +106,12 @@ func (c *Copies) SettleForRead(ctx context.Context, at consensus.Position) error
 		return err
 	}
 	return nil
+}
+
+// RefusesForFlash reports whether shards that can't leave flash keep the rounds that this node leads from settling anything.
+func (c *Copies) RefusesForFlash() bool {
+	last := c.refusedForFlash.Load()
+	return last != nil && time.Since(*last) < diskPatience
 }
 
 // Refused reports whether the disks now refuse what this node has applied.

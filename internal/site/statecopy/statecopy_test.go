@@ -45,10 +45,10 @@ type site struct {
 	// files has each node's vfs.FS by its index.
 	files sync.Map
 	// syncs counts those of each node's copy, and fault, if set, may fail or delay one.
-	syncs [6]atomic.Int64
+	syncs [12]atomic.Int64
 	fault atomic.Pointer[func(node int, path string) error]
-	// readOnly is how many of the first nodes have disks that take no writes.
-	readOnly atomic.Int64
+	// readOnly is how many of the first nodes have disks that take no writes, and missing how many have none in reach.
+	readOnly, missing atomic.Int64
 }
 
 func start(t *testing.T, nodes int, racks ...string) *site {
@@ -64,7 +64,7 @@ func startMixed(t *testing.T, nodes, withDisks int, racks ...string) *site {
 		}
 	}
 	s.Site = storetest.Start(t, storetest.Options{
-		Options: consensustest.Options{Nodes: nodes, Commands: []consensus.AnyCommand{set}, LogEntries: 20, Configure: inRack},
+		Options: consensustest.Options{Nodes: nodes, Commands: []consensus.AnyCommand{set, track}, LogEntries: 20, Configure: inRack},
 		Configure: func(n *consensustest.Node, cfg *store.Config) {
 			s.files.Store(n.Index, cfg.FS)
 			cfg.Disks, cfg.Secret, cfg.Owner = disks, secret, n.Name
@@ -74,6 +74,9 @@ func startMixed(t *testing.T, nodes, withDisks int, racks ...string) *site {
 			cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if n.Index < int(s.readOnly.Load()) && op.Kind == errorfs.OpFileWriteAt && strings.HasPrefix(op.Path, "/disk") {
 					return syscall.EROFS
+				}
+				if n.Index < int(s.missing.Load()) && strings.HasPrefix(op.Path, "/disk") {
+					return syscall.ENOENT
 				}
 				if op.Kind != errorfs.OpFileWriteAt || !strings.Contains(op.Path, ".state") { // One sync follows each.
 					return nil
@@ -297,26 +300,6 @@ func TestACopyLeavesADiskThatRefusesIt(t *testing.T) {
 		}))
 		s.Eventually("three copies on the other disks", func() bool { return s.holders("row", "full") == 3 })
 	})
-}
-
-func TestNothingIsSettledWhileThreeNodesKeepShardsOnFlash(t *testing.T) {
-	for stuck, settles := range map[int]bool{2: true, 3: false} {
-		virtual.Run(t, fmt.Sprint(stuck), func(t *testing.T) {
-			s := start(t, 6)
-			s.settle(5, "row", "")
-			s.readOnly.Store(int64(stuck))
-			for node := range stuck {
-				label := shard.Label{Code: pack.Code{Size: 100, Data: 1}, Trailer: 90}
-				if err := s.Store(node).Keeper.Shards.Put(shard.Name{Pack: pack.ID{1}}, label, make([]byte, 100), shard.Handling{}); err != nil {
-					t.Fatal(err)
-				}
-			}
-			s.set(5, "row", "x")
-			if err := s.Store(5).Copies.Settle(t.Context()); (err == nil) != settles {
-				t.Errorf("settling gave %v", err)
-			}
-		})
-	}
 }
 
 func TestACopyIsNewerThanAnEarlierLineageWhoseClockWasAhead(t *testing.T) {

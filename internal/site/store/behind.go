@@ -107,21 +107,7 @@ func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) err
 }
 
 func (f *DataFolders) withBases(numbers []packtable.Number) (packs []*packtable.Pack) {
-	numbers, seen := slices.Clone(numbers), map[packtable.Number]bool{}
-	f.group.Look(func(r kv.Reader) {
-		for i := 0; i < len(numbers); i++ {
-			if seen[numbers[i]] {
-				continue
-			}
-			seen[numbers[i]] = true
-			if p := packtable.Get(r, numbers[i]); p != nil { // If not, the log refuses the claim.
-				packs = append(packs, p)
-				for _, base := range p.Dependencies {
-					numbers = append(numbers, base.Pack)
-				}
-			}
-		}
-	})
+	f.group.Look(func(r kv.Reader) { packs = packtable.WithBases(r, numbers) })
 	return packs
 }
 

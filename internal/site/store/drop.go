@@ -177,6 +177,9 @@ func (rc *Reclaimer) dropBatch(ctx context.Context, proofs []Emptied, condemned 
 		if _, err := rc.group.Barrier(ctx); err != nil {
 			return 0, err
 		}
+		if err := rc.copies.AwaitPacks(ctx, replacements); err != nil {
+			return 0, err
+		}
 		var safe bool
 		rc.group.View(func(r kv.Reader, at consensus.Position) { safe, req.Proven = rc.health.AllDurable(r, replacements), at })
 		if !safe {

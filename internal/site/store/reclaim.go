@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/statecopy"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -36,6 +37,7 @@ type Reclaimer struct {
 	writer  *Writer
 
 	dataFolders *DataFolders
+	copies      *statecopy.Copies
 }
 
 // Condemn makes the chunks in packs Weak, so that nothing new is built on them.

@@ -134,6 +134,7 @@ func Open(cfg Config) (*Store, error) {
 			s.Keeper.Report(&r)
 			s.Index.Report(&r)
 			r.CopiesAhead, r.Deleting, r.RoomForDeletes = s.Copies.Ahead(), s.Copies.Deleting(), s.Copies.RoomForDeletes()
+			r.RefusesForFlash = s.Copies.RefusesForFlash()
 			r.Readmitting, r.HostsWait = s.Keeper.Readmitting(), s.HostsWaiting.Load() > 0
 		}
 		return r
@@ -189,7 +190,7 @@ func (s *Store) assemble(cfg Config) {
 	s.Memory.OnShort(budget.Packing, func() { s.Writer.Flush() })
 	s.Writer.life, s.Writer.end = context.WithCancel(context.Background())
 
-	s.Reclaimer = &Reclaimer{group: group, client: client, roster: nodes, table: s.Table, health: s.Health, locator: s.Locator, reader: s.Lenient, writer: s.Writer, dataFolders: s.DataFolders}
+	s.Reclaimer = &Reclaimer{group: group, client: client, roster: nodes, table: s.Table, health: s.Health, locator: s.Locator, reader: s.Lenient, writer: s.Writer, dataFolders: s.DataFolders, copies: s.Copies}
 	s.Capacity.reclaimer = s.Reclaimer
 	s.Salvager = &Salvager{
 		group: group, client: client, roster: nodes, stripes: stripes, log: s.Log,

@@ -24,7 +24,7 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 		room = brisk
 	}
 	code := pack.Code{Size: size, Data: room.Data(packtable.MostData(size))}
-	// A node that is away, has no disk, is overrun or has a full data folder will get its shard later. One that is full of shards
+	// A node that is away, has no disk or is overrun will get its shard later. One that is full of shards
 	// will not, so the pack would keep one spare, or stay in one rack, for good.
 	full := v.Where(func(n *roster.Node) bool {
 		return !reserve && lacksRoom(n, room.Shard, false) && !n.Report.Space.Overrun && n.Report.Space.Free < shard.FileSize(room.Shard)
@@ -51,7 +51,11 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 		}
 	}
 	nodes := make([]*roster.Node, pack.Width(code.Data, room.Third()))
-	copy(nodes, domain.Spread(append(quick, slow...), len(nodes), (*roster.Node).Place))
+	placed := copy(nodes, domain.Spread(append(quick, slow...), len(nodes), (*roster.Node).Place))
+	// A full data folder stops a site from growing its index. Where the others let it go on, the pack must not lack a spare for that.
+	copy(nodes[placed:], v.Where(func(n *roster.Node) bool {
+		return n.ReportsRoom() && refused[n.ID] == nil && !n.Takes(room.Shard, reserve) && n.Report.Space.Fits(room.Shard, reserve)
+	}))
 	return code, nodes, nil
 }
 

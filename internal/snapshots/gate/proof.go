@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/statecopy"
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
@@ -87,6 +88,12 @@ type Holder struct {
 func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(*packtable.Use) error) error {
 	if err := g.group.Wait(ctx, p.At); err != nil {
 		return err
+	}
+	// Once the claim is in the log, nothing later could be settled until its packs are on the disks.
+	if statecopy.AnyStuck(g.store.Health.View()) {
+		if err := g.store.Copies.AwaitPacks(ctx, p.Packs); err != nil {
+			return err
+		}
 	}
 	use := &packtable.Use{Host: packtable.HostOf(host), Packs: p.Packs, Anywhere: p.Trusted != "" && p.Trusted != host}
 	if len(p.Packs) > entryPacks {
