@@ -12,14 +12,32 @@ import (
 var (
 	// Issue is for administrators, and for tokens, which may ask only for a host
 	// that the site has never heard of, or that they list as revoked.
-	Issue = rpc.Method[IssueRequest, IssueResponse]{Path: "/v1/access/issue", Allow: rpc.Admins | rpc.Tokens, MaxBytes: smallMessage}
+	Issue = rpc.Method[IssueRequest, IssueResponse]{
+		Path: "/v1/access/issue", Allow: rpc.Admins | rpc.Tokens, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.Members, Audit: rpc.JointEntry,
+	}
 	// EnterNode registers a node that the recovery kit has made, so that it can be revoked before it has run.
-	EnterNode = rpc.Method[EnterNodeRequest, rpc.Empty]{Path: "/v1/access/node", Allow: rpc.Admins, MaxBytes: smallMessage}
+	EnterNode = rpc.Method[EnterNodeRequest, rpc.Empty]{
+		Path: "/v1/access/node", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry, Rescues: true,
+	}
 	// Extend renews the calling host's own credential, for the same key.
-	Extend      = rpc.Method[ExtendRequest, IssueResponse]{Path: "/v1/access/extend", Allow: rpc.Hosts, MaxBytes: smallMessage}
-	Revoke      = rpc.Method[RevokeRequest, RevokeResponse]{Path: "/v1/access/revoke", Allow: rpc.Admins, MaxBytes: smallMessage}
-	Credentials = rpc.Method[CredentialsRequest, CredentialsResponse]{Path: "/v1/access/list", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 1 << 20}
-	Audit       = rpc.Method[AuditRequest, AuditResponse]{Path: "/v1/audit/list", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 2 << 20}
+	Extend = rpc.Method[ExtendRequest, IssueResponse]{
+		Path: "/v1/access/extend", Allow: rpc.Hosts, MaxBytes: smallMessage,
+		Effect: rpc.Adds, ServedBy: rpc.RetiredSites, Audit: rpc.HandlerEntry,
+	}
+	Revoke = rpc.Method[RevokeRequest, RevokeResponse]{
+		Path: "/v1/access/revoke", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.Members, Audit: rpc.JointEntry,
+	}
+	Credentials = rpc.Method[CredentialsRequest, CredentialsResponse]{
+		Path: "/v1/access/list", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 1 << 20,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
+	Audit = rpc.Method[AuditRequest, AuditResponse]{
+		Path: "/v1/audit/list", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 2 << 20,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 )
 
 // A host renews its credential once it is HostRenewal old, so one that backs up

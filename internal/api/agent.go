@@ -9,7 +9,10 @@ import (
 )
 
 // Poll is an agent's only call. It says how the host is, and the node answers once it has news, or after a while.
-var Poll = rpc.Method[PollRequest, PollResponse]{Path: "/v1/agent/poll", Allow: rpc.Hosts, MaxBytes: 512 << 10, Parks: true}
+var Poll = rpc.Method[PollRequest, PollResponse]{
+	Path: "/v1/agent/poll", Allow: rpc.Hosts, MaxBytes: 512 << 10, Parks: true,
+	Effect: rpc.Adds, ServedBy: rpc.Members, Audit: rpc.NoEntry, AdmitsAlone: true,
+}
 
 const (
 	// ShortestPoll is the least that a node has an idle agent wait for.

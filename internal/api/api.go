@@ -22,7 +22,10 @@ const smallMessage = 64 << 10
 
 // Ping asks a node whether it is alive, and answers at once without waiting
 // for anything. It is how a client learns that a node which failed is back.
-var Ping = rpc.Method[rpc.Empty, PingResponse]{Path: "/v1/ping", Allow: listers | rpc.Tokens | rpc.SiteNodes, MaxBytes: smallMessage, Prompt: true}
+var Ping = rpc.Method[rpc.Empty, PingResponse]{
+	Path: "/v1/ping", Allow: listers | rpc.Tokens | rpc.SiteNodes, MaxBytes: smallMessage, Prompt: true,
+	Effect: rpc.Reads, ServedBy: rpc.OldMachines, Audit: rpc.NoEntry, Scoped: true, AdmitsAlone: true,
+}
 
 // PingResponse says whether the node can serve.
 type PingResponse struct {

@@ -3,10 +3,20 @@ package api
 import (
 	"fmt"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
-// Audited is a request that changes something, although hosts may make it too. The audit log records
-// every call that is closed to hosts and viewers, and of the others only those whose request says so by this method.
+// SnapshotReader is the request of a method with an rpc.ReadEntry.
+type SnapshotReader interface{ ReadsSnapshot() record.ID }
+
+// ReadsSnapshot implements SnapshotReader.
+func (r *ReadRequest) ReadsSnapshot() record.ID { return r.Snapshot }
+
+// ReadsSnapshot implements SnapshotReader.
+func (r *AheadRequest) ReadsSnapshot() record.ID { return r.Snapshot }
+
+// Audited is the request of a method with an rpc.DescribedEntry.
 type Audited interface {
 	// Audit describes the change. Viewers read that, so it names no files.
 	Audit() AuditedChange

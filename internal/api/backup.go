@@ -31,16 +31,34 @@ const (
 
 // The calls of a backup, in the order in which a host makes them.
 var (
-	Begin  = rpc.Method[BeginRequest, BeginResponse]{Path: "/v1/backup/begin", Allow: writers, MaxBytes: smallMessage + 1<<20}
-	Upload = rpc.Method[UploadRequest, UploadResponse]{Path: "/v1/backup/upload", Allow: writers, MaxBytes: MaxUploadBytes + 4<<20, Reserve: 8 << 20, Borrows: true}
-	Commit = rpc.Method[CommitRequest, CommitResponse]{Path: "/v1/backup/commit", Allow: writers, MaxBytes: 32 << 20}
-	Await  = rpc.Method[AwaitRequest, AwaitResponse]{Path: "/v1/backup/await", Allow: listers, MaxBytes: smallMessage}
+	Begin = rpc.Method[BeginRequest, BeginResponse]{
+		Path: "/v1/backup/begin", Allow: writers, MaxBytes: smallMessage + 1<<20,
+		Effect: rpc.Adds, ServedBy: rpc.Members, Audit: rpc.NoEntry,
+	}
+	Upload = rpc.Method[UploadRequest, UploadResponse]{
+		Path: "/v1/backup/upload", Allow: writers, MaxBytes: MaxUploadBytes + 4<<20, Reserve: 8 << 20, Borrows: true,
+		Effect: rpc.Adds, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, AdmitsAlone: true,
+	}
+	Commit = rpc.Method[CommitRequest, CommitResponse]{
+		Path: "/v1/backup/commit", Allow: writers, MaxBytes: 32 << 20,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.RetiredSites, Audit: rpc.DescribedEntry,
+	}
+	Await = rpc.Method[AwaitRequest, AwaitResponse]{
+		Path: "/v1/backup/await", Allow: listers, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 )
 
 // The calls that keep a pin alive and give it up.
 var (
-	Renew = rpc.Method[RenewRequest, RenewResponse]{Path: "/v1/pin/renew", Allow: readers, MaxBytes: smallMessage}
-	End   = rpc.Method[EndRequest, rpc.Empty]{Path: "/v1/pin/end", Allow: readers, MaxBytes: smallMessage}
+	Renew = rpc.Method[RenewRequest, RenewResponse]{
+		Path: "/v1/pin/renew", Allow: readers, MaxBytes: smallMessage,
+		Effect: rpc.Adds, ServedBy: rpc.OldMachines, Audit: rpc.NoEntry, Scoped: true,
+	}
+	End = rpc.Method[EndRequest, rpc.Empty]{
+		Path: "/v1/pin/end", Allow: readers, MaxBytes: smallMessage,
+		Effect: rpc.Adds, ServedBy: rpc.OldMachines, Audit: rpc.NoEntry, Scoped: true,
+	}
 )
 
 // BeginRequest opens a backup.

@@ -11,7 +11,10 @@ import (
 )
 
 // ListBuckets describes the buckets that the site shows, by host and name. A host sees only its own.
-var ListBuckets = rpc.Method[BucketsRequest, BucketsResponse]{Path: "/v1/buckets/list", Allow: rpc.Operators | rpc.Hosts, MaxBytes: smallMessage, Reserve: 4 << 20}
+var ListBuckets = rpc.Method[BucketsRequest, BucketsResponse]{
+	Path: "/v1/buckets/list", Allow: rpc.Operators | rpc.Hosts, MaxBytes: smallMessage, Reserve: 4 << 20,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+}
 
 // BucketsRequest asks for a page of one host's buckets, or of all.
 type BucketsRequest struct {

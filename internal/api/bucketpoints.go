@@ -9,18 +9,39 @@ import (
 
 // Calls about a bucket's restore points. A host may make the first two for its own buckets.
 var (
-	BucketPoints = rpc.Method[BucketPointsRequest, BucketPointsResponse]{Path: "/v1/buckets/points", Allow: rpc.Operators | rpc.Hosts, MaxBytes: smallMessage}
+	BucketPoints = rpc.Method[BucketPointsRequest, BucketPointsResponse]{
+		Path: "/v1/buckets/points", Allow: rpc.Operators | rpc.Hosts, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+	}
 	// OpenBucketPoint shows a restore point as a read-only bucket, at the site that answers.
-	OpenBucketPoint = rpc.Method[OpenBucketPointRequest, OpenedBucketPoint]{Path: "/v1/buckets/open", Allow: rpc.Admins | rpc.Hosts, MaxBytes: smallMessage}
+	OpenBucketPoint = rpc.Method[OpenBucketPointRequest, OpenedBucketPoint]{
+		Path: "/v1/buckets/open", Allow: rpc.Admins | rpc.Hosts, MaxBytes: smallMessage,
+		Effect: rpc.Adds, ServedBy: rpc.RetiredSites, Audit: rpc.DescribedEntry,
+	}
 	// MakeBucketPoint makes a restore point of what the site shows now.
-	MakeBucketPoint = rpc.Method[NamedBucket, rpc.Empty]{Path: "/v1/buckets/make-point", Allow: rpc.Admins, MaxBytes: smallMessage}
+	MakeBucketPoint = rpc.Method[NamedBucket, rpc.Empty]{
+		Path: "/v1/buckets/make-point", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry,
+	}
 	// RevertBucket makes a bucket show what one of its restore points does.
-	RevertBucket = rpc.Method[RevertBucketRequest, RevertedBucket]{Path: "/v1/buckets/revert", Allow: rpc.Admins, MaxBytes: smallMessage}
+	RevertBucket = rpc.Method[RevertBucketRequest, RevertedBucket]{
+		Path: "/v1/buckets/revert", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 	// AcceptBucketLoss lets a bucket go on without the parts of its list of keys that no site has.
-	AcceptBucketLoss = rpc.Method[NamedBucket, BucketLoss]{Path: "/v1/buckets/accept-loss", Allow: rpc.Admins, MaxBytes: smallMessage}
+	AcceptBucketLoss = rpc.Method[NamedBucket, BucketLoss]{
+		Path: "/v1/buckets/accept-loss", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 	// DismissClashes leaves the restore points of a bucket's clashes to the retention policies, and returns them.
-	DismissClashes = rpc.Method[NamedBucket, IDs]{Path: "/v1/buckets/dismiss", Allow: rpc.Admins, MaxBytes: smallMessage}
-	ShareBucket    = rpc.Method[ShareBucketRequest, rpc.Empty]{Path: "/v1/buckets/share", Allow: rpc.Admins, MaxBytes: smallMessage}
+	DismissClashes = rpc.Method[NamedBucket, IDs]{
+		Path: "/v1/buckets/dismiss", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	ShareBucket = rpc.Method[ShareBucketRequest, rpc.Empty]{
+		Path: "/v1/buckets/share", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 )
 
 // NamedBucket names one bucket.

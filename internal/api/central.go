@@ -20,14 +20,32 @@ import (
 
 // The calls that set and show central jobs.
 var (
-	SetJob    = rpc.Method[SetJobRequest, rpc.Empty]{Path: "/v1/job/set", Allow: rpc.Admins, MaxBytes: smallMessage}
-	PauseJob  = rpc.Method[JobName, rpc.Empty]{Path: "/v1/job/pause", Allow: rpc.Admins, MaxBytes: smallMessage}
-	ResumeJob = rpc.Method[JobName, rpc.Empty]{Path: "/v1/job/resume", Allow: rpc.Admins, MaxBytes: smallMessage}
-	RemoveJob = rpc.Method[JobName, rpc.Empty]{Path: "/v1/job/remove", Allow: rpc.Admins, MaxBytes: smallMessage}
+	SetJob = rpc.Method[SetJobRequest, rpc.Empty]{
+		Path: "/v1/job/set", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	PauseJob = rpc.Method[JobName, rpc.Empty]{
+		Path: "/v1/job/pause", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	ResumeJob = rpc.Method[JobName, rpc.Empty]{
+		Path: "/v1/job/resume", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	RemoveJob = rpc.Method[JobName, rpc.Empty]{
+		Path: "/v1/job/remove", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 	// CentralJobs lists them. A host gets only its own.
-	CentralJobs = rpc.Method[CentralJobsRequest, []CentralJob]{Path: "/v1/job/list", Allow: listers, MaxBytes: smallMessage, Reserve: 16 << 20}
+	CentralJobs = rpc.Method[CentralJobsRequest, []CentralJob]{
+		Path: "/v1/job/list", Allow: listers, MaxBytes: smallMessage, Reserve: 16 << 20,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+	}
 	// MatchHosts returns the enrolled hosts that match any of some patterns, in order.
-	MatchHosts = rpc.Method[[]string, []string]{Path: "/v1/job/hosts", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 4 << 20}
+	MatchHosts = rpc.Method[[]string, []string]{
+		Path: "/v1/job/hosts", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 4 << 20,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 )
 
 // The limits of central jobs. Every host is matched against every pattern.

@@ -6,7 +6,10 @@ import (
 )
 
 // BeginChange returns the Seen of a Try.
-var BeginChange = rpc.Method[rpc.Empty, uint64]{Path: "/v1/settings/begin", Allow: rpc.Operators, MaxBytes: smallMessage}
+var BeginChange = rpc.Method[rpc.Empty, uint64]{
+	Path: "/v1/settings/begin", Allow: rpc.Operators, MaxBytes: smallMessage,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+}
 
 // Change is part of every request that changes a setting, and no part of the setting.
 type Change struct {

@@ -9,8 +9,14 @@ import (
 
 // The calls that reclaim a site's space and verify it. Each returns when its work is done.
 var (
-	Collect = rpc.Method[rpc.Empty, Collection]{Path: "/v1/gc", Allow: rpc.Admins, MaxBytes: smallMessage}
-	Check   = rpc.Method[CheckRequest, CheckResponse]{Path: "/v1/check", Allow: rpc.Admins, MaxBytes: smallMessage}
+	Collect = rpc.Method[rpc.Empty, Collection]{
+		Path: "/v1/gc", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry, Rescues: true,
+	}
+	Check = rpc.Method[CheckRequest, CheckResponse]{
+		Path: "/v1/check", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.Adds, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry,
+	}
 )
 
 // Collection is the outcome of one collection at one site.

@@ -5,9 +5,15 @@ import "github.com/meshvault/meshvault/internal/rpc"
 // The calls with which administrators look after a site's disks.
 var (
 	// ChangeDisk adds a disk to a running node, or removes one. Adding ends once the node's shards have left its data folder.
-	ChangeDisk = rpc.Method[DiskRequest, rpc.Empty]{Path: "/v1/disks/change", Allow: rpc.Admins, MaxBytes: smallMessage}
+	ChangeDisk = rpc.Method[DiskRequest, rpc.Empty]{
+		Path: "/v1/disks/change", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry, Rescues: true,
+	}
 	// AcceptLoss says that the disks that are away won't return, so that repair gives up the packs that need them.
-	AcceptLoss = rpc.Method[rpc.Empty, AcceptedLoss]{Path: "/v1/disks/accept-loss", Allow: rpc.Admins, MaxBytes: smallMessage}
+	AcceptLoss = rpc.Method[rpc.Empty, AcceptedLoss]{
+		Path: "/v1/disks/accept-loss", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.Members, Audit: rpc.RequestEntry, Rescues: true,
+	}
 )
 
 // DiskRequest names a folder on a node.

@@ -7,7 +7,10 @@ import (
 )
 
 // Evidence says how well each dataset has been backed up over a period.
-var Evidence = rpc.Method[EvidenceRequest, EvidenceResponse]{Path: "/v1/report/evidence", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 32 << 20}
+var Evidence = rpc.Method[EvidenceRequest, EvidenceResponse]{
+	Path: "/v1/report/evidence", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 32 << 20,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+}
 
 // EvidenceRequest gives the period's length. It ends now.
 type EvidenceRequest struct{ Since time.Duration }

@@ -10,16 +10,37 @@ import (
 // The calls that expire and keep snapshots. They take whole IDs, which Identify
 // finds, so that a repeated call cannot come to mean another snapshot.
 var (
-	Identify = rpc.Method[IdentifyRequest, IDs]{Path: "/v1/expiry/identify", Allow: rpc.Operators}
-	Forget   = rpc.Method[IDs, rpc.Empty]{Path: "/v1/expiry/forget", Allow: rpc.Admins}
-	Undelete = rpc.Method[IDs, Kept]{Path: "/v1/expiry/undelete", Allow: rpc.Admins}
-	Hold     = rpc.Method[IDs, Kept]{Path: "/v1/expiry/hold", Allow: rpc.Admins}
-	Unhold   = rpc.Method[IDs, Unheld]{Path: "/v1/expiry/unhold", Allow: rpc.Admins}
-	Trash    = rpc.Method[SnapshotsRequest, TrashResponse]{Path: "/v1/expiry/trash", Allow: rpc.Operators, MaxBytes: smallMessage}
+	Identify = rpc.Method[IdentifyRequest, IDs]{
+		Path: "/v1/expiry/identify", Allow: rpc.Operators,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
+	Forget = rpc.Method[IDs, rpc.Empty]{
+		Path: "/v1/expiry/forget", Allow: rpc.Admins,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	Undelete = rpc.Method[IDs, Kept]{
+		Path: "/v1/expiry/undelete", Allow: rpc.Admins,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	Hold = rpc.Method[IDs, Kept]{
+		Path: "/v1/expiry/hold", Allow: rpc.Admins,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	Unhold = rpc.Method[IDs, Unheld]{
+		Path: "/v1/expiry/unhold", Allow: rpc.Admins,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	Trash = rpc.Method[SnapshotsRequest, TrashResponse]{
+		Path: "/v1/expiry/trash", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+	}
 )
 
 // PreviewForget says what Forget would do, and is refused if that would be.
-var PreviewForget = rpc.Method[IDs, ForgetPreview]{Path: "/v1/expiry/preview", Allow: rpc.Operators}
+var PreviewForget = rpc.Method[IDs, ForgetPreview]{
+	Path: "/v1/expiry/preview", Allow: rpc.Operators,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+}
 
 // ForgetPreview is what Forget would do.
 type ForgetPreview struct {
@@ -32,7 +53,10 @@ type ForgetPreview struct {
 // EmptyTrash ends one site's trash period for some expired snapshots. That period
 // is the defence against a stolen administrator's profile, so the call takes a
 // credential of the site's own nodes, which only the recovery kit can make.
-var EmptyTrash = rpc.Method[IDs, EmptyTrashResponse]{Path: "/v1/expiry/empty", Allow: rpc.SiteNodes}
+var EmptyTrash = rpc.Method[IDs, EmptyTrashResponse]{
+	Path: "/v1/expiry/empty", Allow: rpc.SiteNodes,
+	Effect: rpc.ChangesSite, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+}
 
 // EmptyTrashResponse says which of the snapshots the site has not released, and why.
 type EmptyTrashResponse struct {

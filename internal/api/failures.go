@@ -10,7 +10,10 @@ import (
 )
 
 // BackupFailed tells a site of a backup that failed.
-var BackupFailed = rpc.Method[FailureRequest, rpc.Empty]{Path: "/v1/backup/failed", Allow: writers, MaxBytes: 4 << 10}
+var BackupFailed = rpc.Method[FailureRequest, rpc.Empty]{
+	Path: "/v1/backup/failed", Allow: writers, MaxBytes: 4 << 10,
+	Effect: rpc.Adds, ServedBy: rpc.Members, Audit: rpc.DescribedEntry,
+}
 
 // Cause says which part of a backup failed.
 type Cause string

@@ -10,7 +10,10 @@ import (
 )
 
 // AskFence asks which sites may have a host's data. A host asks before it sends a file's name, unless Begin tells it.
-var AskFence = rpc.Method[FenceRequest, FenceResponse]{Path: "/v1/backup/fence", Allow: listers, MaxBytes: smallMessage}
+var AskFence = rpc.Method[FenceRequest, FenceResponse]{
+	Path: "/v1/backup/fence", Allow: listers, MaxBytes: smallMessage,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+}
 
 // FenceRequest has the Rules of the Fence that the caller remembers for the host.
 type FenceRequest struct {

@@ -8,8 +8,14 @@ import (
 
 // The calls for holds on all of some hosts' snapshots, present and future.
 var (
-	HoldHosts = rpc.Method[HostHold, Kept]{Path: "/v1/expiry/hold-hosts", Allow: rpc.Admins, MaxBytes: smallMessage}
-	HostHolds = rpc.Method[rpc.Empty, []HostHold]{Path: "/v1/expiry/host-holds", Allow: rpc.Operators, MaxBytes: smallMessage}
+	HoldHosts = rpc.Method[HostHold, Kept]{
+		Path: "/v1/expiry/hold-hosts", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	HostHolds = rpc.Method[rpc.Empty, []HostHold]{
+		Path: "/v1/expiry/host-holds", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 )
 
 // MaxReason is the length in bytes of the longest reason for a hold.

@@ -9,7 +9,10 @@ import (
 )
 
 // ListJobs asks a site what the hosts back up, whether or not it has the snapshots itself.
-var ListJobs = rpc.Method[JobsRequest, JobsResponse]{Path: "/v1/snapshots/jobs", Allow: listers, MaxBytes: smallMessage}
+var ListJobs = rpc.Method[JobsRequest, JobsResponse]{
+	Path: "/v1/snapshots/jobs", Allow: listers, MaxBytes: smallMessage,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+}
 
 // JobsRequest asks for a page of the jobs that have a snapshot like those of Among.
 type JobsRequest struct {

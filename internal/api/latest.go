@@ -16,9 +16,15 @@ const Latest = "latest"
 
 var (
 	// FindLatest asks one site for the newest snapshot. Another site may know of a newer one.
-	FindLatest = rpc.Method[LatestRequest, LatestResponse]{Path: "/v1/snapshots/latest", Allow: listers, MaxBytes: smallMessage}
+	FindLatest = rpc.Method[LatestRequest, LatestResponse]{
+		Path: "/v1/snapshots/latest", Allow: listers, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+	}
 	// Completeness asks whether a site's lists can be taken as complete.
-	Completeness = rpc.Method[CompletenessRequest, Caveat]{Path: "/v1/completeness", Allow: listers, MaxBytes: smallMessage}
+	Completeness = rpc.Method[CompletenessRequest, Caveat]{
+		Path: "/v1/completeness", Allow: listers, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.SearchEntry, Scoped: true,
+	}
 )
 
 // CompletenessRequest comes before a command reads the site's lists.

@@ -9,9 +9,15 @@ import (
 
 // The calls that concern locks on snapshots.
 var (
-	Lock = rpc.Method[LockRequest, Locked]{Path: "/v1/expiry/lock", Allow: rpc.Admins}
+	Lock = rpc.Method[LockRequest, Locked]{
+		Path: "/v1/expiry/lock", Allow: rpc.Admins,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 	// SetLongestLock takes the site's own credentials, which the recovery kit can make and no profile has.
-	SetLongestLock = rpc.Method[LongestLockRequest, rpc.Empty]{Path: "/v1/policy/longest-lock", Allow: rpc.SiteNodes, MaxBytes: smallMessage}
+	SetLongestLock = rpc.Method[LongestLockRequest, rpc.Empty]{
+		Path: "/v1/policy/longest-lock", Allow: rpc.SiteNodes, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 )
 
 // MaxLock bounds a mesh's longest lock. It is a hundred years.

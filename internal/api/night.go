@@ -7,7 +7,10 @@ import (
 )
 
 // Nights asks every site how far its night has got.
-var Nights = rpc.Method[rpc.Empty, []SiteNight]{Path: "/v1/report/nights", Allow: rpc.Operators, MaxBytes: smallMessage}
+var Nights = rpc.Method[rpc.Empty, []SiteNight]{
+	Path: "/v1/report/nights", Allow: rpc.Operators, MaxBytes: smallMessage,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+}
 
 // Progress is what a site has fetched in the last twelve hours, or since it last lacked nothing if that
 // is longer ago, and what it still lacks. A new leader starts afresh. Bytes are those on the wire.

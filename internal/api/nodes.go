@@ -10,16 +10,31 @@ import (
 var (
 	// AdmitNode checks the name and address of a node that is about to start, and
 	// lets it join even if a node of that name was once removed.
-	AdmitNode = rpc.Method[AdmitRequest, AdmitResponse]{Path: "/v1/nodes/admit", Allow: rpc.Admins, MaxBytes: smallMessage}
+	AdmitNode = rpc.Method[AdmitRequest, AdmitResponse]{
+		Path: "/v1/nodes/admit", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry, Rescues: true,
+	}
 	// DrainNode starts or stops moving a node's data to the others.
-	DrainNode = rpc.Method[DrainRequest, NodeLoad]{Path: "/v1/nodes/drain", Allow: rpc.Admins, MaxBytes: smallMessage}
+	DrainNode = rpc.Method[DrainRequest, NodeLoad]{
+		Path: "/v1/nodes/drain", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry,
+	}
 	// WeighNode says what a node still holds.
-	WeighNode = rpc.Method[NodeName, NodeLoad]{Path: "/v1/nodes/weigh", Allow: rpc.Operators, MaxBytes: smallMessage}
+	WeighNode = rpc.Method[NodeName, NodeLoad]{
+		Path: "/v1/nodes/weigh", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 	// RemoveNode takes a node out of the site.
-	RemoveNode = rpc.Method[RemoveRequest, rpc.Empty]{Path: "/v1/nodes/remove", Allow: rpc.Admins, MaxBytes: smallMessage}
+	RemoveNode = rpc.Method[RemoveRequest, rpc.Empty]{
+		Path: "/v1/nodes/remove", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry,
+	}
 	// RecoverSite restarts a site that waits for nodes whose disks are gone for
 	// good. On a site that has a leader, it does nothing.
-	RecoverSite = rpc.Method[RecoverRequest, rpc.Empty]{Path: "/v1/nodes/recover", Allow: rpc.Admins, MaxBytes: smallMessage}
+	RecoverSite = rpc.Method[RecoverRequest, rpc.Empty]{
+		Path: "/v1/nodes/recover", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.OldMachines, Audit: rpc.LateEntry,
+	}
 )
 
 // NodeName names a node of the site.

@@ -8,12 +8,24 @@ import (
 
 // The calls about placement rules, which say which sites keep which hosts.
 var (
-	ListPlacement = rpc.Method[PlacementRequest, []PlacementState]{Path: "/v1/placement/list", Allow: rpc.Operators, MaxBytes: smallMessage}
+	ListPlacement = rpc.Method[PlacementRequest, []PlacementState]{
+		Path: "/v1/placement/list", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 	// PlanPlacement completes a rule's list of sites, and says what setting it would do.
-	PlanPlacement = rpc.Method[PlacementPlanRequest, PlacementPlan]{Path: "/v1/placement/plan", Allow: rpc.Operators, MaxBytes: smallMessage}
+	PlanPlacement = rpc.Method[PlacementPlanRequest, PlacementPlan]{
+		Path: "/v1/placement/plan", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 	// SetPlacement and RemovePlacement take the site's own credentials, which the recovery kit can make and no profile has.
-	SetPlacement    = rpc.Method[SetPlacementRequest, rpc.Empty]{Path: "/v1/placement/set", Allow: rpc.SiteNodes, MaxBytes: smallMessage}
-	RemovePlacement = rpc.Method[PolicyName, rpc.Empty]{Path: "/v1/placement/remove", Allow: rpc.SiteNodes, MaxBytes: smallMessage}
+	SetPlacement = rpc.Method[SetPlacementRequest, rpc.Empty]{
+		Path: "/v1/placement/set", Allow: rpc.SiteNodes, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	RemovePlacement = rpc.Method[PolicyName, rpc.Empty]{
+		Path: "/v1/placement/remove", Allow: rpc.SiteNodes, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 )
 
 // PlacementRule is a members.Rule.

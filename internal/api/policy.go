@@ -12,16 +12,40 @@ import (
 
 // The calls that manage retention policies, which hold at every site. The recovery kit calls as one of the site's nodes.
 var (
-	ListPolicies  = rpc.Method[rpc.Empty, Policies]{Path: "/v1/policy/list", Allow: rpc.Operators, MaxBytes: smallMessage}
-	SetPolicy     = rpc.Method[SetPolicyRequest, rpc.Empty]{Path: "/v1/policy/set", Allow: rpc.Admins | rpc.SiteNodes, MaxBytes: smallMessage}
-	RemovePolicy  = rpc.Method[PolicyName, rpc.Empty]{Path: "/v1/policy/remove", Allow: rpc.Admins | rpc.SiteNodes, MaxBytes: smallMessage}
-	SetPolicyZone = rpc.Method[PolicyName, rpc.Empty]{Path: "/v1/policy/zone", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
+	ListPolicies = rpc.Method[rpc.Empty, Policies]{
+		Path: "/v1/policy/list", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
+	SetPolicy = rpc.Method[SetPolicyRequest, rpc.Empty]{
+		Path: "/v1/policy/set", Allow: rpc.Admins | rpc.SiteNodes, MaxBytes: smallMessage,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	RemovePolicy = rpc.Method[PolicyName, rpc.Empty]{
+		Path: "/v1/policy/remove", Allow: rpc.Admins | rpc.SiteNodes, MaxBytes: smallMessage,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	SetPolicyZone = rpc.Method[PolicyName, rpc.Empty]{
+		Path: "/v1/policy/zone", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 	// PlanPolicies says what ApplyPolicies would do, and why.
-	PlanPolicies  = rpc.Method[PlanRequest, PlanResponse]{Path: "/v1/policy/plan", Allow: rpc.Operators, MaxBytes: smallMessage}
-	ApplyPolicies = rpc.Method[PlanRequest, PlanResponse]{Path: "/v1/policy/apply", Allow: rpc.Admins, MaxBytes: smallMessage}
-	TurnFloorOn   = rpc.Method[FloorRequest, rpc.Empty]{Path: "/v1/policy/floor-on", Allow: rpc.Admins, MaxBytes: smallMessage}
+	PlanPolicies = rpc.Method[PlanRequest, PlanResponse]{
+		Path: "/v1/policy/plan", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
+	ApplyPolicies = rpc.Method[PlanRequest, PlanResponse]{
+		Path: "/v1/policy/apply", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	TurnFloorOn = rpc.Method[FloorRequest, rpc.Empty]{
+		Path: "/v1/policy/floor-on", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 	// TurnFloorOff takes the site's own credentials, which the recovery kit can make and no profile has.
-	TurnFloorOff = rpc.Method[FloorRequest, rpc.Empty]{Path: "/v1/policy/floor-off", Allow: rpc.SiteNodes, MaxBytes: smallMessage}
+	TurnFloorOff = rpc.Method[FloorRequest, rpc.Empty]{
+		Path: "/v1/policy/floor-off", Allow: rpc.SiteNodes, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 )
 
 // FloorRequest turns the floor on or off for the hosts that match a pattern.

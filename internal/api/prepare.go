@@ -7,7 +7,10 @@ import (
 )
 
 // Prepare tells a site of reads that are about to come, so that its spindles can start. It changes no read's answer.
-var Prepare = rpc.Method[PrepareRequest, PrepareResponse]{Path: "/v1/snapshots/prepare", Allow: readers, MaxBytes: 64 << 10}
+var Prepare = rpc.Method[PrepareRequest, PrepareResponse]{
+	Path: "/v1/snapshots/prepare", Allow: readers, MaxBytes: 64 << 10,
+	Effect: rpc.Reads, ServedBy: rpc.OldMachines, Audit: rpc.NoEntry, Scoped: true,
+}
 
 // MaxPrepared is the most chunks that one Prepare names.
 const MaxPrepared = 1024

@@ -10,11 +10,23 @@ import (
 // The calls with which operators steer replication.
 var (
 	// Hurry moves a snapshot to the front of what the site fetches.
-	Hurry = rpc.Method[HurryRequest, HurryResponse]{Path: "/v1/replication/hurry", Allow: rpc.Admins | rpc.Restorers, MaxBytes: smallMessage}
+	Hurry = rpc.Method[HurryRequest, HurryResponse]{
+		Path: "/v1/replication/hurry", Allow: rpc.Admins | rpc.Restorers, MaxBytes: smallMessage,
+		Effect: rpc.Adds, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry, Scoped: true,
+	}
 	// Recheck has the site look again at what it lacks, after chunks have come some other way than over its links.
-	Recheck    = rpc.Method[rpc.Empty, rpc.Empty]{Path: "/v1/replication/recheck", Allow: rpc.Admins, MaxBytes: smallMessage}
-	SetLimit   = rpc.Method[Limit, rpc.Empty]{Path: "/v1/replication/limit", Allow: rpc.Admins, MaxBytes: smallMessage}
-	ListLimits = rpc.Method[rpc.Empty, []Limit]{Path: "/v1/replication/limits", Allow: rpc.Operators, MaxBytes: smallMessage}
+	Recheck = rpc.Method[rpc.Empty, rpc.Empty]{
+		Path: "/v1/replication/recheck", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry,
+	}
+	SetLimit = rpc.Method[Limit, rpc.Empty]{
+		Path: "/v1/replication/limit", Allow: rpc.Admins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry,
+	}
+	ListLimits = rpc.Method[rpc.Empty, []Limit]{
+		Path: "/v1/replication/limits", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 )
 
 // HurryRequest names a snapshot by its ID or a unique prefix of it.

@@ -13,11 +13,23 @@ import (
 
 // The calls behind the morning check.
 var (
-	Report       = rpc.Method[ReportRequest, ReportResponse]{Path: "/v1/report", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 32 << 20}
-	Expect       = rpc.Method[Expectation, rpc.Empty]{Path: "/v1/report/expect", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
-	Expectations = rpc.Method[rpc.Empty, []Expectation]{Path: "/v1/report/expectations", Allow: rpc.Operators, MaxBytes: smallMessage}
+	Report = rpc.Method[ReportRequest, ReportResponse]{
+		Path: "/v1/report", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 32 << 20,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NamesEntry, Scoped: true,
+	}
+	Expect = rpc.Method[Expectation, rpc.Empty]{
+		Path: "/v1/report/expect", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	Expectations = rpc.Method[rpc.Empty, []Expectation]{
+		Path: "/v1/report/expectations", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 	// ConsoleLink makes a link that signs one browser in as the caller.
-	ConsoleLink = rpc.Method[rpc.Empty, ConsoleLinks]{Path: "/v1/console/link", Allow: rpc.Operators, MaxBytes: smallMessage}
+	ConsoleLink = rpc.Method[rpc.Empty, ConsoleLinks]{
+		Path: "/v1/console/link", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+	}
 )
 
 // DefaultLateAfter is a day, and time for a nightly backup to start late or run long.

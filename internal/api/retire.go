@@ -7,7 +7,10 @@ import (
 )
 
 // RetireHosts ends the snapshots of hosts that have no valid credential left. The recovery kit calls as one of the site's nodes.
-var RetireHosts = rpc.Method[RetireHostsRequest, rpc.Empty]{Path: "/v1/hosts/retire", Allow: rpc.Admins | rpc.SiteNodes}
+var RetireHosts = rpc.Method[RetireHostsRequest, rpc.Empty]{
+	Path: "/v1/hosts/retire", Allow: rpc.Admins | rpc.SiteNodes,
+	Effect: rpc.ChangesBackups, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+}
 
 // MaxRetiring bounds the hosts of one RetireHosts.
 const MaxRetiring = 100

@@ -13,9 +13,18 @@ import (
 
 // The calls that start runs, and show runs and hosts. Each asks all sites.
 var (
-	RunJob    = rpc.Method[RunJobRequest, RunJobResponse]{Path: "/v1/job/run", Allow: rpc.Admins, MaxBytes: smallMessage, Reserve: 16 << 20}
-	ListRuns  = rpc.Method[RunsRequest, RunsResponse]{Path: "/v1/runs", Allow: listers, MaxBytes: smallMessage, Reserve: 32 << 20}
-	ListHosts = rpc.Method[HostsRequest, HostsResponse]{Path: "/v1/hosts", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 32 << 20}
+	RunJob = rpc.Method[RunJobRequest, RunJobResponse]{
+		Path: "/v1/job/run", Allow: rpc.MeshAdmins, MaxBytes: smallMessage, Reserve: 16 << 20,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	ListRuns = rpc.Method[RunsRequest, RunsResponse]{
+		Path: "/v1/runs", Allow: listers, MaxBytes: smallMessage, Reserve: 32 << 20,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+	}
+	ListHosts = rpc.Method[HostsRequest, HostsResponse]{
+		Path: "/v1/hosts", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 32 << 20,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+	}
 )
 
 // RunJobRequest has the agents of some of a job's hosts run it now.

@@ -8,7 +8,10 @@ import (
 )
 
 // Search has a node look for files by name. It reads only where each snapshot differs from the one before it in the request.
-var Search = rpc.Method[SearchRequest, SearchResponse]{Path: "/v1/snapshots/search", Allow: rpc.Admins | rpc.Restorers}
+var Search = rpc.Method[SearchRequest, SearchResponse]{
+	Path: "/v1/snapshots/search", Allow: rpc.Admins | rpc.Restorers,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.SearchEntry, Scoped: true,
+}
 
 // MaxSearched bounds the snapshots of one Search.
 const MaxSearched = 1000

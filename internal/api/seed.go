@@ -3,14 +3,23 @@ package api
 import "github.com/meshvault/meshvault/internal/rpc"
 
 // SeedKey gives an administrator the key with which data travels between sites on disks.
-var SeedKey = rpc.Method[SeedKeyRequest, SeedKeyResponse]{Path: "/v1/seed/key", Allow: rpc.Admins, MaxBytes: smallMessage}
+var SeedKey = rpc.Method[SeedKeyRequest, SeedKeyResponse]{
+	Path: "/v1/seed/key", Allow: rpc.Admins, MaxBytes: smallMessage,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry, Rescues: true,
+}
 
 // NoteSeeding says how much of a set of disks has been taken in. They may hold the last copy
 // of a snapshot, so until all have come, the site keeps the parts of those that are lost.
-var NoteSeeding = rpc.Method[SeedSet, rpc.Empty]{Path: "/v1/seed/note", Allow: rpc.Admins, MaxBytes: smallMessage}
+var NoteSeeding = rpc.Method[SeedSet, rpc.Empty]{
+	Path: "/v1/seed/note", Allow: rpc.Admins, MaxBytes: smallMessage,
+	Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry,
+}
 
 // SeedTrash lists what of the trash another site must fetch again if it has lost its data.
-var SeedTrash = rpc.Method[SeedTrashRequest, SnapshotsResponse]{Path: "/v1/seed/trash", Allow: rpc.Admins, MaxBytes: smallMessage}
+var SeedTrash = rpc.Method[SeedTrashRequest, SnapshotsResponse]{
+	Path: "/v1/seed/trash", Allow: rpc.Admins, MaxBytes: smallMessage,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry, Rescues: true,
+}
 
 // SeedTrashRequest names that site. After is empty, or the Next of the page before.
 type SeedTrashRequest struct {
@@ -19,7 +28,10 @@ type SeedTrashRequest struct {
 }
 
 // SeedOmitted counts the snapshots that an export here can't write, since only third sites have them.
-var SeedOmitted = rpc.Method[SeedOmittedRequest, Omitted]{Path: "/v1/seed/omitted", Allow: rpc.Admins, MaxBytes: smallMessage}
+var SeedOmitted = rpc.Method[SeedOmittedRequest, Omitted]{
+	Path: "/v1/seed/omitted", Allow: rpc.Admins, MaxBytes: smallMessage,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry, Rescues: true,
+}
 
 // SeedOmittedRequest names the site that the export is for. All takes it to be empty.
 type SeedOmittedRequest struct {

@@ -9,6 +9,7 @@ import (
 // Signatures lets a distant host send patches against chunks of which it has no copy.
 var Signatures = rpc.Method[SignaturesRequest, SignaturesResponse]{
 	Path: "/v1/backup/signatures", Allow: writers, MaxBytes: MaxNames * MaxLike * (chunk.NameSize + 4), Reserve: 8 << 20,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
 }
 
 // MaxBaseBytes bounds the chunks that one call signs, or that one upload's patches build on.

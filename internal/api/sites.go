@@ -9,11 +9,26 @@ import (
 
 // The calls that show and change which sites make up the mesh.
 var (
-	ListSites   = rpc.Method[rpc.Empty, SitesResponse]{Path: "/v1/sites/list", Allow: rpc.Operators, MaxBytes: smallMessage}
-	AddSite     = rpc.Method[record.Site, rpc.Empty]{Path: "/v1/sites/add", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
-	RetireSites = rpc.Method[RetireRequest, rpc.Empty]{Path: "/v1/sites/retire", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
-	DeclareNew  = rpc.Method[rpc.Empty, rpc.Empty]{Path: "/v1/sites/new", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
-	Lost        = rpc.Method[LostRequest, LostResponse]{Path: "/v1/sites/lost", Allow: rpc.Operators, MaxBytes: smallMessage}
+	ListSites = rpc.Method[rpc.Empty, SitesResponse]{
+		Path: "/v1/sites/list", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
+	AddSite = rpc.Method[record.Site, rpc.Empty]{
+		Path: "/v1/sites/add", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	RetireSites = rpc.Method[RetireRequest, rpc.Empty]{
+		Path: "/v1/sites/retire", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	DeclareNew = rpc.Method[rpc.Empty, rpc.Empty]{
+		Path: "/v1/sites/new", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry,
+	}
+	Lost = rpc.Method[LostRequest, LostResponse]{
+		Path: "/v1/sites/lost", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 )
 
 // SitesResponse is the mesh as one site sees it.

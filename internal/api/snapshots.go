@@ -10,9 +10,18 @@ import (
 
 // The calls that find snapshots and read them.
 var (
-	Snapshots = rpc.Method[SnapshotsRequest, SnapshotsResponse]{Path: "/v1/snapshots/list", Allow: listers, MaxBytes: smallMessage}
-	Resolve   = rpc.Method[ResolveRequest, ResolveResponse]{Path: "/v1/snapshots/resolve", Allow: listers, MaxBytes: smallMessage}
-	Read      = rpc.Method[ReadRequest, ReadResponse]{Path: "/v1/snapshots/read", Allow: readers, MaxBytes: 1 << 20, Reserve: 16 << 20}
+	Snapshots = rpc.Method[SnapshotsRequest, SnapshotsResponse]{
+		Path: "/v1/snapshots/list", Allow: listers, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+	}
+	Resolve = rpc.Method[ResolveRequest, ResolveResponse]{
+		Path: "/v1/snapshots/resolve", Allow: listers, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.OldMachines, Audit: rpc.NoEntry, Scoped: true,
+	}
+	Read = rpc.Method[ReadRequest, ReadResponse]{
+		Path: "/v1/snapshots/read", Allow: readers, MaxBytes: 1 << 20, Reserve: 16 << 20,
+		Effect: rpc.Reads, ServedBy: rpc.OldMachines, Audit: rpc.ReadEntry, Scoped: true,
+	}
 )
 
 // SnapshotInfo is a snapshot as one site sees it.

@@ -9,7 +9,10 @@ import (
 
 // Status describes a site. A node answers it even when the site has no leader,
 // and then says what the site is waiting for.
-var Status = rpc.Method[StatusRequest, SiteStatus]{Path: "/v1/status", Allow: rpc.Operators | rpc.SiteNodes, MaxBytes: smallMessage}
+var Status = rpc.Method[StatusRequest, SiteStatus]{
+	Path: "/v1/status", Allow: rpc.Operators | rpc.SiteNodes, MaxBytes: smallMessage,
+	Effect: rpc.Reads, ServedBy: rpc.OldMachines, Audit: rpc.NamesEntry, Scoped: true, AdmitsAlone: true,
+}
 
 // StatusRequest asks for a site's status.
 type StatusRequest struct {

@@ -10,9 +10,15 @@ import (
 // The calls about test restores.
 var (
 	// TestRestoreNow tests the newest snapshot of each of a host's datasets at the site that answers.
-	TestRestoreNow = rpc.Method[TestRestoreRequest, []TestRestore]{Path: "/v1/test-restore/now", Allow: rpc.Admins, MaxBytes: smallMessage, Reserve: 16 << 20}
+	TestRestoreNow = rpc.Method[TestRestoreRequest, []TestRestore]{
+		Path: "/v1/test-restore/now", Allow: rpc.Admins, MaxBytes: smallMessage, Reserve: 16 << 20,
+		Effect: rpc.Adds, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry,
+	}
 	// ScheduleTestRestores sets how often each dataset is tested. Zero is never.
-	ScheduleTestRestores = rpc.Method[TestSchedule, rpc.Empty]{Path: "/v1/test-restore/schedule", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
+	ScheduleTestRestores = rpc.Method[TestSchedule, rpc.Empty]{
+		Path: "/v1/test-restore/schedule", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
 )
 
 // TestRestoreRequest names a host, and one of its datasets unless that is empty.

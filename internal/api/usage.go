@@ -8,10 +8,22 @@ import (
 
 // The calls that show and limit what hosts add.
 var (
-	Usage       = rpc.Method[UsageRequest, []HostUsage]{Path: "/v1/usage", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 32 << 20}
-	SetQuota    = rpc.Method[Quota, rpc.Empty]{Path: "/v1/quota/set", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
-	RemoveQuota = rpc.Method[QuotaName, rpc.Empty]{Path: "/v1/quota/remove", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
-	ListQuotas  = rpc.Method[rpc.Empty, []Quota]{Path: "/v1/quota/list", Allow: rpc.Operators, MaxBytes: smallMessage}
+	Usage = rpc.Method[UsageRequest, []HostUsage]{
+		Path: "/v1/usage", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 32 << 20,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, Scoped: true,
+	}
+	SetQuota = rpc.Method[Quota, rpc.Empty]{
+		Path: "/v1/quota/set", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	RemoveQuota = rpc.Method[QuotaName, rpc.Empty]{
+		Path: "/v1/quota/remove", Allow: rpc.MeshAdmins, MaxBytes: smallMessage,
+		Effect: rpc.ChangesMesh, ServedBy: rpc.Members, Audit: rpc.RequestEntry,
+	}
+	ListQuotas = rpc.Method[rpc.Empty, []Quota]{
+		Path: "/v1/quota/list", Allow: rpc.Operators, MaxBytes: smallMessage,
+		Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+	}
 )
 
 // Night is the span over which a host's backups count together. It is short of

@@ -6,7 +6,10 @@ import (
 )
 
 // AwaitVerdict waits some seconds for the verdict on a snapshot, and then returns it even if it is pending.
-var AwaitVerdict = rpc.Method[VerdictRequest, record.Verdict]{Path: "/v1/backup/verdict", Allow: listers, MaxBytes: smallMessage}
+var AwaitVerdict = rpc.Method[VerdictRequest, record.Verdict]{
+	Path: "/v1/backup/verdict", Allow: listers, MaxBytes: smallMessage,
+	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
+}
 
 // VerdictRequest names a snapshot that the site lists.
 type VerdictRequest struct{ ID record.ID }

@@ -181,6 +181,7 @@ If a retired site returns after all, its snapshots are imported, and
 			for _, site := range lost.Running {
 				a.messages.Printf("%s is running, and may yet confirm the backups that it has begun: stop it only once those have ended and `meshvault site lost` is empty", site)
 			}
+			a.messages.Printf("the nodes of %s and the credentials that they issued still work: see `meshvault credential list`", retired)
 			return a.result(map[string]any{"retired": args, "lost": lost.Snapshots}, "Retired %s.", retired)
 		},
 	}

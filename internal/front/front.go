@@ -5,7 +5,6 @@ package front
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -94,24 +93,6 @@ func handle[Req, Resp any](f *front, m rpc.Method[Req, Resp], handler func(conte
 		}
 		return resp, err
 	})
-}
-
-// ofAnyMachines are the calls that a site's old machines still serve: those about the machines
-// themselves, and those that read a snapshot by its ID, to which there is only one answer.
-var ofAnyMachines = []string{
-	rpc.Ping.Path, api.Ping.Path, api.Status.Path, api.RecoverSite.Path, rpc.EndRun.Path,
-	api.Resolve.Path, api.Renew.Path, api.End.Path, api.Read.Path, api.Prepare.Path, api.Ahead.Path,
-}
-
-// screen sends every other call on from a site's old machines, since a caller may have the addresses of both sets.
-func (f *front) screen(caller trust.Identity, path string) error {
-	if err := checkScope(caller, path); err != nil {
-		return err
-	}
-	if slices.Contains(ofAnyMachines, path) {
-		return nil
-	}
-	return f.maySpeak()
 }
 
 func (f *front) maySpeak() (err error) {

@@ -26,12 +26,8 @@ type Changer interface{ Changes() []Object }
 // Witness is a request that brings the position of its site which its caller last saw, or zero.
 type Witness interface{ LastSeen() uint64 }
 
-// IsChange reports whether it matters if a call takes effect late. That holds for every
-// call that only administrators may make, so a new one is covered without asking.
-func (m Method[Req, Resp]) IsChange() bool {
-	_, named := any(new(Req)).(Changer)
-	return named && m.Allow&Viewers == 0 || m.Allow&^(Admins|MeshAdmins|Tokens) == 0
-}
+// IsChange reports whether it matters if a call takes effect late.
+func (m Method[Req, Resp]) IsChange() bool { return m.Effect >= ChangesSite }
 
 // objects returns what a change is about. A request that does not say shares one object with the methods beside it.
 func (m Method[Req, Resp]) objects(req *Req) []Object {

@@ -69,12 +69,15 @@ func HasLeft(ctx context.Context) bool {
 	return ctx.Err() != nil || ok && hungUp(c.socket.Conn)
 }
 
+// doorRules are those for admitting a user of the Door, which then decides on each request by itself.
+var doorRules = Rules{Effect: Reads, ServedBy: RetiredSites, Audit: NoEntry}
+
 // AdmitDoor holds a user of the Door to the Guard and the Screen, as the Mux does every caller.
 func (m *Mux) AdmitDoor(user trust.Identity) error {
 	if err := m.Vet(user); err != nil {
 		return err
 	}
-	return m.screened(user, "")
+	return m.screened(user, doorRules)
 }
 
 func (m *Mux) isForDoor(r *http.Request) bool {

@@ -24,6 +24,19 @@ type Method[Req, Resp any] struct {
 	// Path starts with a slash, and is unique on a node.
 	Path  string
 	Allow Access
+
+	// A method is closed to hosts and operators until it states these three.
+	Effect   Effect
+	ServedBy ServedBy
+	Audit    Audit
+	// Scoped opens the method to operators with a scope. It must name no host, or leave out those that its caller does not see.
+	Scoped bool
+	// AdmitsAlone says that a node need not catch up with its site's revocations before it serves the call,
+	// since that shows and commits nothing, or since the handler checks its caller itself.
+	AdmitsAlone bool
+	// Rescues says that the call helps a site whose disks take no writes, so it does not wait for its entry to reach them.
+	Rescues bool
+
 	// MaxBytes bounds a request, bulk included.
 	MaxBytes int64
 	// Reserve is the memory that a call needs beyond its request, such as for a
@@ -53,7 +66,11 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 	if r.maxBytes == 0 {
 		r.maxBytes = DefaultMaxBytes
 	}
+	rules := m.Rules()
 	r.serve = func(ctx context.Context, body []byte, memory *buffer.Shared, sent *Bulk) (message, error) {
+		if err := mux.screened(Caller(ctx), rules); err != nil {
+			return nil, err
+		}
 		req, decodeRequest := new(Req), decodeExactly
 		if Caller(ctx).Role == trust.Node {
 			decodeRequest = decode
@@ -72,7 +89,7 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 		ctx, end := m.withChange(ctx, req)
 		defer end()
 		var resp *Resp
-		err := mux.intercepted(ctx, Request{m.Path, m.Allow, req, func() any { return resp }}, func() (err error) {
+		err := mux.intercepted(ctx, Request{m.Path, rules, req, func() any { return resp }}, func() (err error) {
 			// A call may have waited at a paused node. This is the only check for a caller that confirms no changes.
 			if Caller(ctx).Role != trust.Node && HasLeft(ctx) {
 				return Errorf(Unavailable, "the caller has given up")
@@ -139,7 +156,10 @@ type Empty struct{}
 
 // Ping is served by every Mux and never queues, so it tells a busy node from a
 // dead or paused one.
-var Ping = Method[Empty, Pong]{Path: "/ping", Allow: MeshNodes | Operators | Hosts | Tokens, MaxBytes: 64, Prompt: true}
+var Ping = Method[Empty, Pong]{
+	Path: "/ping", Allow: MeshNodes | Operators | Hosts | Tokens, MaxBytes: 64, Prompt: true,
+	Effect: Reads, ServedBy: OldMachines, Audit: NoEntry, Scoped: true, AdmitsAlone: true,
+}
 
 // Pong is the reply to a Ping.
 type Pong struct {

@@ -49,7 +49,7 @@ type Mux struct {
 	mu        sync.RWMutex
 	routes    map[string]*route
 	guard     func(trust.Identity) error
-	screen    func(caller trust.Identity, path string) error
+	screen    func(trust.Identity, Rules) error
 	readiness func() bool
 	intercept Interceptor
 	observers []func(Outcome)
@@ -119,9 +119,8 @@ func (m *Mux) Guard(check func(trust.Identity) error) {
 	m.guard = check
 }
 
-// Screen sets a check that every call of a host or an operator must pass before its handler runs.
-// A request of the Door has the empty path.
-func (m *Mux) Screen(check func(caller trust.Identity, path string) error) {
+// Screen sets a check that every call must pass before its handler runs, unless it is among nodes.
+func (m *Mux) Screen(check func(trust.Identity, Rules) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.screen = check
@@ -144,7 +143,7 @@ func (m *Mux) ready() bool {
 // Request is a decoded call, as an Interceptor sees it.
 type Request struct {
 	Path  string
-	Allow Access
+	Rules Rules
 	Body  any
 	// Reply returns the handler's reply once there is one.
 	Reply func() any
@@ -164,23 +163,20 @@ func (m *Mux) intercepted(ctx context.Context, call Request, handle func() error
 	m.mu.RLock()
 	intercept := m.intercept
 	m.mu.RUnlock()
-	if err := m.screened(Caller(ctx), call.Path); err != nil {
-		return err
-	}
 	if intercept == nil {
 		return handle()
 	}
 	return intercept(ctx, call, handle)
 }
 
-func (m *Mux) screened(caller trust.Identity, path string) error {
+func (m *Mux) screened(caller trust.Identity, rules Rules) error {
 	m.mu.RLock()
 	screen := m.screen
 	m.mu.RUnlock()
-	if screen == nil || caller.Role == trust.Node {
+	if screen == nil || rules.AmongNodes() {
 		return nil
 	}
-	return screen(caller, path)
+	return screen(caller, rules)
 }
 
 // Observe adds a function that is told of every call, and must not block.

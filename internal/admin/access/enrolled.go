@@ -55,6 +55,7 @@ func (reg Register) Enrolment(r kv.Reader, host string) retention.Enrolment {
 	for _, role := range hostRoles {
 		for c := range reg.Credentials(r, role, host, "") {
 			e.Keys, e.Valid = append(e.Keys, c.Key), e.Valid || !reg.RevokedItself(r, c)
+			e.Sites = append(e.Sites, c.Site)
 		}
 	}
 	return e

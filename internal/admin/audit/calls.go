@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -14,81 +13,56 @@ import (
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
-// tellNothing are the calls that show and commit nothing, so that the node's own state is enough to admit their callers.
-// A poll catches up by itself, on the rare occasions that it has something to tell.
-var tellNothing = []string{rpc.Ping.Path, rpc.EndRun.Path, api.Ping.Path, api.Upload.Path, api.Poll.Path}
-
-// needNoDisks are the calls by which an operator rescues a site whose disks take no writes, so they don't wait to be settled.
-var needNoDisks = []string{
-	api.SeedKey.Path, api.SeedTrash.Path, api.SeedOmitted.Path, api.ChangeDisk.Path, api.AcceptLoss.Path,
-	api.Collect.Path, api.AdmitNode.Path, api.EnterNode.Path,
-}
-
-// ofTheKit are the calls that the recovery kit makes as one of the site's nodes.
-var ofTheKit = []string{
-	api.EmptyTrash.Path, api.TurnFloorOff.Path, api.SetLongestLock.Path, api.SetPolicy.Path, api.RemovePolicy.Path, api.RetireHosts.Path,
-	api.SetPlacement.Path, api.RemovePlacement.Path,
-}
-
-// intercept checks each caller against the site's latest state. It records reads of a snapshot's content
-// or names, and every call of an operator that a viewer may not make, so that a new one is covered without asking.
+// intercept checks each caller against the site's latest state, and writes the entry that the method declares.
 func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() error) error {
-	if call.Path == api.Status.Path { // It checks its caller itself, since it must also answer at a node that can't catch up.
-		return l.recordNames(ctx, call, handle)
+	role, entry := rpc.Caller(ctx).Role, call.Rules.Audit
+	if entry == rpc.RequestEntry || entry == rpc.LateEntry || entry == rpc.JointEntry && role == trust.Admin {
+		return l.recordRequest(ctx, call, handle)
 	}
-	role := rpc.Caller(ctx).Role
-	privileged := (role == trust.Admin || role == trust.Restorer) && call.Allow&(rpc.Hosts|rpc.Viewers) == 0 ||
-		slices.Contains(ofTheKit, call.Path)
-	if !privileged && role != trust.Node && !slices.Contains(tellNothing, call.Path) {
+	if search, ok := call.Body.(*api.SearchRequest); ok {
+		return l.searchAtNode(ctx, search, handle)
+	}
+	if role != trust.Node && !call.Rules.AdmitsAlone {
 		if err := l.vetSoon(ctx); err != nil {
 			return err
 		}
 	}
-	if call.Path == api.Report.Path {
+	switch entry {
+	case rpc.NamesEntry:
 		return l.recordNames(ctx, call, handle)
-	}
-	if id, reads := snapshotRead(call.Body); reads {
-		return l.readSnapshot(ctx, id, call, handle)
-	}
-	if req, ok := call.Body.(*api.SearchRequest); ok {
-		return l.searchAtNode(ctx, req, handle)
-	}
-	if req, ok := call.Body.(*api.CompletenessRequest); ok && req.Search != "" && role != trust.Viewer {
-		if err := handle(); err != nil {
-			return err
+	case rpc.ReadEntry:
+		return l.readSnapshot(ctx, call.Body.(api.SnapshotReader).ReadsSnapshot(), call, handle)
+	case rpc.SearchEntry:
+		return l.announceSearch(ctx, call.Body.(*api.CompletenessRequest).Search, handle)
+	case rpc.DescribedEntry:
+		if change := call.Body.(api.Audited).Audit(); role != trust.Host || !change.Routine {
+			return l.recordChange(ctx, change, call, handle)
 		}
-		return l.RecordSearch(ctx, req.Search)
+	case rpc.NoEntry, rpc.HandlerEntry, rpc.JointEntry, rpc.RequestEntry, rpc.LateEntry:
 	}
-	if req, ok := call.Body.(api.Audited); ok && (role != trust.Host && role != trust.Node || !req.Audit().Routine) {
-		return l.recordChange(ctx, req.Audit(), call, handle)
-	}
-	if !privileged {
-		return handle()
-	}
+	return handle()
+}
+
+// recordRequest runs an operator's call whose entry has its whole request.
+func (l *Log) recordRequest(ctx context.Context, call rpc.Request, handle func() error) error {
 	detail, err := json.Marshal(call.Body)
 	if err != nil {
 		return fmt.Errorf("describe the call for the audit log: %w", err)
 	}
-	if _, recovers := call.Body.(*api.RecoverRequest); !recovers {
-		if err := l.vetAfresh(ctx); err != nil {
-			return err
-		}
-	}
-	e := l.eventOf(ctx, call, detail)
-	switch call.Body.(type) {
-	case *api.IssueRequest, *api.RevokeRequest:
-		// These write their entry in the same step as their change.
-	case *api.RecoverRequest:
-		// Until this has succeeded, the site can record nothing.
+	if call.Rules.Audit == rpc.LateEntry {
 		if err := handle(); err != nil {
 			return err
 		}
-		if err := l.Record(ctx, e); err != nil {
+		if err := l.Record(ctx, l.eventOf(ctx, call, detail)); err != nil {
 			return err
 		}
 		return l.vetAfresh(ctx)
-	default:
-		// The entry comes first, so that no crash leaves a change without one.
+	}
+	if err := l.vetAfresh(ctx); err != nil {
+		return err
+	}
+	e := l.eventOf(ctx, call, detail)
+	if call.Rules.Audit == rpc.RequestEntry { // The entry comes first, so that no crash leaves a change without one.
 		if err := l.Record(ctx, e); err != nil {
 			return err
 		}
@@ -97,7 +71,7 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 	if result, checked := call.Reply().(*api.CheckResponse); checked && err == nil {
 		return l.Record(ctx, NewEvent(ctx, "check/result", describeCheck(result)))
 	}
-	if err == nil && !slices.Contains(needNoDisks, call.Path) {
+	if err == nil && !call.Rules.Rescues {
 		// Restores need new credentials also while the disks are full. A site that has lost the record of one lists it at its first use.
 		if err := l.settle(ctx); call.Path != api.Issue.Path || rpc.CodeOf(err) != rpc.NodesDown {
 			return err

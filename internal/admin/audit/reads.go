@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -25,17 +24,6 @@ const (
 	// Forgetting one costs only a repeated entry.
 	maxLoggedReads, maxSeenReads = 256, 1 << 16
 )
-
-// snapshotRead returns the snapshot of which a request asks for chunks.
-func snapshotRead(request any) (id record.ID, reads bool) {
-	switch req := request.(type) {
-	case *api.ReadRequest:
-		return req.Snapshot, true
-	case *api.AheadRequest:
-		return req.Snapshot, true
-	}
-	return id, false
-}
 
 // RecordRead notes that the caller in ctx is about to be given part of a
 // snapshot's content. If it fails, the content must be withheld.

@@ -17,8 +17,12 @@ import (
 func TestTheRemediesForFullDisksNeedNoCopyOnThem(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		works := map[string]bool{api.Collect.Path: true, api.AdmitNode.Path: true, api.EnterNode.Path: true, api.ChangeDisk.Path: true, api.Issue.Path: true, api.Revoke.Path: false}
+		declared := map[string]rpc.Rules{
+			api.Collect.Path: api.Collect.Rules(), api.AdmitNode.Path: api.AdmitNode.Rules(), api.EnterNode.Path: api.EnterNode.Rules(),
+			api.ChangeDisk.Path: api.ChangeDisk.Rules(), api.Issue.Path: api.Issue.Rules(), api.Revoke.Path: api.Revoke.Rules(),
+		}
 		method := func(path string) rpc.Method[rpc.Empty, rpc.Empty] {
-			return rpc.Method[rpc.Empty, rpc.Empty]{Path: path, Allow: rpc.Admins}
+			return rpc.Method[rpc.Empty, rpc.Empty]{Path: path, Allow: rpc.Admins, Audit: declared[path].Audit, Rescues: declared[path].Rescues}
 		}
 		full := func(context.Context) error { return rpc.Errorf(rpc.NodesDown, "no disk takes the copy") }
 		_, sites := meshtest.Start(t, meshtest.Options{

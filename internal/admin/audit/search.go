@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // A search may read the manifests of every snapshot, and gets one entry for them all. Otherwise two searches of a
@@ -63,6 +64,14 @@ func (l *Log) RecordSearch(ctx context.Context, terms string) error {
 	}
 	l.reads.add(read)
 	return nil
+}
+
+// announceSearch runs a call with which a client may say that it begins a search.
+func (l *Log) announceSearch(ctx context.Context, terms string, handle func() error) error {
+	if err := handle(); err != nil || terms == "" || rpc.Caller(ctx).Role == trust.Viewer {
+		return err
+	}
+	return l.RecordSearch(ctx, terms)
 }
 
 // searchAtNode runs a part of a search, once the log has its entry.

@@ -25,7 +25,7 @@ func TestOnlyAChangeThatMayStillHappenIsSettled(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			mesh := rpctest.NewMesh(t)
 			silent, refuser := mesh.Serve("s", "s-1"), mesh.Serve("s", "s-2")
-			change := rpc.Method[rpc.Empty, rpc.Empty]{Path: c.path, Allow: rpc.Admins}
+			change := rpc.Method[rpc.Empty, rpc.Empty]{Path: c.path, Allow: rpc.Admins, Effect: rpc.ChangesSite}
 			change.Handle(silent.Mux, func(context.Context, *rpc.Empty) (*rpc.Empty, error) {
 				return nil, rpc.Errorf(rpc.Unavailable, "no leader")
 			})

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type Enrolment struct {
 	// Keys are those of all its credentials and bucket keys, and Valid says that one is not revoked.
 	Keys  []trust.Fingerprint
 	Valid bool
+	// Sites have issued them.
+	Sites []string
 	// ByAdmin says that an administrator has backed up under the name, which takes no credential.
 	ByAdmin bool
 }
@@ -176,7 +179,7 @@ func (t *Retention) retire(ctx context.Context, req *api.RetireHostsRequest) (*r
 		}
 		var lifted []reach
 		for _, host := range req.Hosts {
-			rt, err := t.retirementOf(r, host, req.Retirement)
+			rt, err := t.retirementOf(ctx, r, host, req.Retirement)
 			if err == nil && !byKit(ctx) {
 				if err = t.checkShortening(r, host, rt); rt.shortens(r, host) {
 					lifted = append(lifted, reach{Host: host})
@@ -200,7 +203,7 @@ func (t *Retention) retire(ctx context.Context, req *api.RetireHostsRequest) (*r
 	return retireCommand(t.config.Catalog).Propose(ctx, t.config.Group, &change)
 }
 
-func (t *Retention) retirementOf(r kv.Reader, host string, terms api.Retirement) (*retirement, error) {
+func (t *Retention) retirementOf(ctx context.Context, r kv.Reader, host string, terms api.Retirement) (*retirement, error) {
 	if err := trust.CheckName(host); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
@@ -212,6 +215,14 @@ func (t *Retention) retirementOf(r kv.Reader, host string, terms api.Retirement)
 	for e := range t.config.Catalog.Snapshots.Dataset(r, host, "") {
 		last := rt.Last[e.Snapshot.Origin]
 		rt.Last[e.Snapshot.Origin] = lastSnapshot{max(last.Order, e.Snapshot.Order), later(last.Committed, committed(&e.Snapshot))}
+	}
+	sites := enrolled.Sites
+	if len(sites) == 0 { // Only administrators back it up.
+		sites = slices.Collect(maps.Keys(rt.Last))
+	}
+	caller := rpc.Caller(ctx)
+	if caller.Role == trust.Admin && caller.Site != "" && slices.ContainsFunc(sites, func(site string) bool { return site != caller.Site }) {
+		return nil, rpc.Errorf(rpc.Denied, "%s may not retire %s, which is another site's host; ask an administrator of the whole mesh", caller, host)
 	}
 	return rt, nil
 }

@@ -36,7 +36,7 @@ func TestAPausedCommandUndoesALaterOneOnlyIfItsCallerStillWaits(t *testing.T) {
 	} {
 		for fate, waits := range map[string]bool{" that is given up": false, " that is awaited": true} {
 			virtual.Run(t, kind+fate, func(t *testing.T) {
-				method := rpc.Method[bool, rpc.Empty]{Path: "/test/change", Allow: rpc.Admins}
+				method := rpc.Method[bool, rpc.Empty]{Path: "/test/change", Allow: rpc.Admins, Effect: rpc.ChangesSite}
 				paused, wake, ended := make(chan uint64, 1), make(chan struct{}), make(chan struct{})
 				o := options(t, 4)
 				o.Setup = func(n *consensustest.Node) {
@@ -90,7 +90,7 @@ func TestAPausedCommandUndoesALaterOneOnlyIfItsCallerStillWaits(t *testing.T) {
 func TestBesideRelease05APausedCommandHasNoEffectOnceItsRunHasEnded(t *testing.T) {
 	for name, ends := range map[string]bool{"the run ends": true, "it goes on": false} {
 		virtual.Run(t, name, func(t *testing.T) {
-			method := rpc.Method[rpc.Empty, rpc.Empty]{Path: "/test/change", Allow: rpc.Admins}
+			method := rpc.Method[rpc.Empty, rpc.Empty]{Path: "/test/change", Allow: rpc.Admins, Effect: rpc.ChangesSite}
 			paused, wake := make(chan struct{}), make(chan struct{})
 			o := options(t, 3)
 			o.Setup = func(n *consensustest.Node) {

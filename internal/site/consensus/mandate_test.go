@@ -96,7 +96,7 @@ func TestACallThatANodeHeldBackDoesNotApplyOnceItsClientHasFinished(t *testing.T
 }
 
 func testACallThatANodeHeldBackDoesNotApplyOnceItsClientHasFinished(t *testing.T) {
-	method := rpc.Method[pair, consensus.Position]{Path: "/test/put", Allow: rpc.Admins}
+	method := rpc.Method[pair, consensus.Position]{Path: "/test/put", Allow: rpc.Admins, Effect: rpc.ChangesSite}
 	var first atomic.Bool
 	wake, late := make(chan struct{}), make(chan error, 1)
 	o := options(t, 3)
