@@ -29,7 +29,12 @@ type JobsResponse struct {
 	Jobs []SnapshotInfo
 	// Replaced and Idle are as in record.Jobs.
 	Replaced, Idle []SnapshotInfo `cbor:",omitempty"`
-	Next           [2]string
+	// Undecided are left out of all those, since the site can't tell whether they have the request's Paths.
+	// It has the newest of each job and set of sources.
+	Undecided []SnapshotInfo `cbor:",omitempty"`
+	// Rebuilding says that the site may not yet know of all that it had.
+	Rebuilding bool `cbor:",omitzero"`
+	Next       [2]string
 	// Sites are the members of the mesh.
 	Sites []SiteNodes `cbor:",omitempty"`
 }

@@ -76,6 +76,16 @@ type LatestRequest struct {
 type DatasetJob struct {
 	Dataset string
 	Job     record.Job
+	// Wording, unless it is empty, keeps to the snapshots that have this record.Snapshot.Wording.
+	Wording string `cbor:"Wording?,omitzero"`
+}
+
+// JobAsIn names the snapshots that the job of s has made while it had the same paths.
+func JobAsIn(s *record.Snapshot) DatasetJob { return DatasetJob{s.Dataset, s.Job(), s.Wording()} }
+
+func (r *LatestRequest) passesOver(s *record.Snapshot) bool {
+	own := JobAsIn(s)
+	return slices.Contains(r.ExceptJobs, own) || slices.Contains(r.ExceptJobs, DatasetJob{Dataset: own.Dataset, Job: own.Job})
 }
 
 // SecondLook reports whether the caller has a snapshot already, and wants only one that has more of Holding.
@@ -116,7 +126,7 @@ func (r *LatestRequest) Labels(s *record.Snapshot) bool {
 	if !r.Covers(s.Host, s.Dataset) || r.Holding != "" && !Overlaps(s, r.Holding) {
 		return false
 	}
-	if r.Whole && !Encloses(s, r.Holding) || r.SecondLook() && slices.Contains(r.ExceptJobs, DatasetJob{s.Dataset, s.Job()}) {
+	if r.Whole && !Encloses(s, r.Holding) || r.SecondLook() && r.passesOver(s) {
 		return false
 	}
 	if r.Job != (record.Job{}) && r.Job != s.Job() || len(r.Sharing) > 0 && !SharesSources(&record.Snapshot{Paths: r.Sharing}, s) {

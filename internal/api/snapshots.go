@@ -45,6 +45,8 @@ type SnapshotInfo struct {
 	Only []string `cbor:",omitzero"`
 	// Elsewhere means that the site lacks it, and by the placement rules will not fetch it.
 	Elsewhere bool `cbor:",omitzero"`
+	// Undecided means that it may or may not have the Paths of the request that it answers.
+	Undecided bool `cbor:",omitzero"`
 }
 
 // SnapshotsRequest asks for a page of the snapshots that the site can restore.
@@ -63,6 +65,8 @@ type SnapshotsRequest struct {
 	KeptBy string `cbor:"KeptBy?,omitzero"`
 	// Anywhere includes those that only other sites list, in a mesh that has had a placement rule.
 	Anywhere bool `cbor:"Anywhere?,omitzero"`
+	// Coming includes those in any mesh.
+	Coming bool `cbor:"Coming?,omitzero"`
 	// OthersAmong, unless nil, asks for the Others of the datasets that it covers, on the first page.
 	OthersAmong *LatestRequest `cbor:"OthersAmong?,omitzero"`
 }

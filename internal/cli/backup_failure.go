@@ -88,6 +88,9 @@ func (f *backupFlags) configNote() string {
 
 // patternsNote returns the record.NotePatterns of the backup, or "" if it has no patterns, or they can't be told.
 func (j *backupJob) patternsNote() string {
+	if j.central {
+		return noteOf(fmt.Sprintf("%q", [][]string{j.Paths, j.storing.Mappings, {j.Name, j.streamName, j.machine.Domain}}))
+	}
 	if len(j.Paths)+len(j.globbed) == 0 || j.recipeOfSuccess() == 0 {
 		return ""
 	}

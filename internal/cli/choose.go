@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -63,3 +64,10 @@ func checkGood(taken []*api.SnapshotInfo) error {
 }
 
 func (a *app) warn(err error) { a.messages.Printf("warning: %v", err) }
+
+// warnOfEach gives each line of an error a warning of its own, and then says what comes of them.
+func (a *app) warnOfEach(err error, outcome string) {
+	for line := range strings.SplitSeq(err.Error()+"\n"+outcome, "\n") {
+		a.messages.Printf("warning: %s", line)
+	}
+}

@@ -10,8 +10,10 @@ import (
 func refuseEmpty(set *pflag.FlagSet, names ...string) error {
 	for _, name := range names {
 		if set.Changed(name) && set.Lookup(name).Value.String() == "" {
-			return fmt.Errorf("--%s is empty; is a variable not set?", name)
+			return errEmpty(name)
 		}
 	}
 	return nil
 }
+
+func errEmpty(flag string) error { return fmt.Errorf("--%s is empty; is a variable not set?", flag) }

@@ -11,26 +11,22 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // listHereOrEverywhere returns one site's list, with a warning if others have more. Snapshots that are named are looked for at those too.
-func (n *snapshotFilter) listHereOrEverywhere(ctx context.Context, req api.LatestRequest, everywhere, named bool) (list []api.SnapshotInfo, err error) {
+func (n *snapshotFilter) listHereOrEverywhere(ctx context.Context, req api.LatestRequest, everywhere, named bool) (found choose.Selection, err error) {
 	if everywhere {
 		return n.listEverywhere(ctx, req)
 	}
 	var others api.Others
 	var asked string
-	err = n.preferComplete(func(site *client.Site, complete bool) error {
-		list, asked = nil, site.Name
-		for info, err := range n.list(ctx, site, req, listing{complete: complete, others: &others}) {
-			if err != nil {
-				return err
-			}
-			list = append(list, info)
-		}
-		return nil
+	err = n.preferComplete(func(site *client.Site, complete bool) (err error) {
+		asked = site.Name
+		found, err = n.list(ctx, site, req, listing{complete: complete, others: &others})
+		return err
 	})
 	switch {
 	case err != nil || len(others.Sites) == 0:
@@ -39,7 +35,7 @@ func (n *snapshotFilter) listHereOrEverywhere(ctx context.Context, req api.Lates
 	default:
 		n.messages.Printf("warning: %v; `meshvault snapshots --everywhere` lists them all", leftOut(asked, others))
 	}
-	return list, err
+	return found, err
 }
 
 // readable is how find and mount list: all that any site keeps, unless the user has chosen one.
@@ -48,10 +44,10 @@ func (a *app) readable(others *api.Others) listing {
 }
 
 // listEverywhere joins the lists of all sites. A snapshot's Sites are those that have just listed it. It warns of each site that gave no whole list.
-func (n *snapshotFilter) listEverywhere(ctx context.Context, req api.LatestRequest) (joined []api.SnapshotInfo, err error) {
+func (n *snapshotFilter) listEverywhere(ctx context.Context, req api.LatestRequest) (joined choose.Selection, err error) {
 	type answer struct {
-		list []api.SnapshotInfo
-		err  error
+		choose.Selection
+		err error
 	}
 	var sites []*client.Site
 	var answers []*answer
@@ -62,13 +58,9 @@ func (n *snapshotFilter) listEverywhere(ctx context.Context, req api.LatestReque
 			own := &answer{}
 			sites, answers = append(sites, site), append(answers, own)
 			asking.Go(func() {
-				for info, err := range n.list(ctx, site, req, listing{}) {
-					if own.err = err; err != nil {
-						return
-					}
-					own.list = append(own.list, info)
+				if own.Selection, own.err = n.list(ctx, site, req, listing{}); own.err == nil {
+					own.err = checkComplete(ctx, site)
 				}
-				own.err = checkComplete(ctx, site)
 			})
 		}
 		asking.Wait()
@@ -76,28 +68,33 @@ func (n *snapshotFilter) listEverywhere(ctx context.Context, req api.LatestReque
 	answered, places := false, map[record.ID]int{}
 	for i, own := range answers {
 		if rpc.CodeOf(own.err) == rpc.Denied {
-			return nil, own.err
+			return joined, own.err
 		}
 		if own.err != nil && rpc.CodeOf(own.err) != rpc.Rebuilding {
 			err = cmp.Or(err, own.err)
 			continue
 		}
 		answered = true
-		for _, info := range own.list {
+		for _, info := range own.Sure {
 			if _, known := places[info.ID]; !known {
-				places[info.ID], info.Sites = len(joined), nil
-				joined = append(joined, info)
+				places[info.ID], info.Sites = len(joined.Sure), nil
+				joined.Sure = append(joined.Sure, info)
 			}
-			all := &joined[places[info.ID]]
+			all := &joined.Sure[places[info.ID]]
 			all.Sites, all.Verdict = append(all.Sites, sites[i].Name), all.Verdict.Merge(info.Verdict)
 			all.Head, all.Sibling = all.Head && info.Head, all.Sibling || info.Sibling
 			slices.Sort(all.Sites)
 		}
 	}
 	if !answered {
-		return nil, err
+		return joined, err
 	}
 	for i, own := range answers {
+		for _, open := range own.Undecided {
+			if _, known := places[open.ID]; !known {
+				places[open.ID], joined.Undecided = -1, append(joined.Undecided, open)
+			}
+		}
 		if own.err != nil && !latest.IsRetired(sites[i], sites) {
 			n.warnIncomplete(own.err.Error())
 		}
@@ -105,9 +102,10 @@ func (n *snapshotFilter) listEverywhere(ctx context.Context, req api.LatestReque
 	return joined, nil
 }
 
-// listersFirst returns the sites from which to read a snapshot that a site has described: that one if it lists it, and else those that do.
-func (a *app) listersFirst(site *client.Site, info *api.SnapshotInfo) (sites []*client.Site) {
-	if slices.Contains(info.Sites, site.Name) || len(info.Sites) == 0 || a.offline != nil {
+// listersFirst returns the sites from which to read a snapshot that a site has described. Those that list it come first, and that site
+// before the others. The rest follow, since a copy may be dropped for one that another site has got since.
+func (a *app) listersFirst(site *client.Site, info *api.SnapshotInfo) []*client.Site {
+	if a.offline != nil {
 		return []*client.Site{site}
 	}
 	a.learning.Lock()
@@ -115,15 +113,15 @@ func (a *app) listersFirst(site *client.Site, info *api.SnapshotInfo) (sites []*
 	known := slices.Concat([]*client.Site{site}, site.Others, a.learnt)
 	more := a.otherSites(known)
 	a.learnt = append(a.learnt, more...)
+	var listers, rest []*client.Site
 	for _, other := range append(known, more...) {
 		if slices.Contains(info.Sites, other.Name) {
-			sites = append(sites, other)
+			listers = append(listers, other)
+		} else {
+			rest = append(rest, other)
 		}
 	}
-	if len(sites) == 0 {
-		return []*client.Site{site} // Its refusal names them.
-	}
-	return sites
+	return choose.Inside(info, append(listers, rest...))
 }
 
 // leftOut says what a site's list lacks.

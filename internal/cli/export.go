@@ -69,12 +69,12 @@ If the snapshots of some jobs can't be had, the others are written, and the exit
 			return err
 		}
 		if selects {
-			list, site, err := c.selection(cmd.Context())
-			if err != nil {
-				return err
+			found, site, err := c.selection(cmd.Context(), false)
+			if missed = found.Err(); err != nil || len(found.Sure) == 0 {
+				return cmp.Or(err, missed)
 			}
-			for _, info := range list {
-				job.Snapshots = append(job.Snapshots, seed.Wanted{SnapshotInfo: info, Site: c.listersFirst(site, &info)[0]})
+			for _, info := range found.Sure {
+				job.Snapshots = append(job.Snapshots, seed.Wanted{SnapshotInfo: info, From: c.listersFirst(site, &info)})
 			}
 		}
 		for _, arg := range args {
@@ -87,7 +87,7 @@ If the snapshots of some jobs can't be had, the others are written, and the exit
 			}
 			missed = errors.Join(missed, err)
 			for _, s := range all {
-				job.Snapshots, taken = append(job.Snapshots, seed.Wanted{SnapshotInfo: s.SnapshotInfo, Site: s.Site}), append(taken, &s.SnapshotInfo)
+				job.Snapshots, taken = append(job.Snapshots, seed.Wanted{SnapshotInfo: s.SnapshotInfo, From: s.Sites}), append(taken, &s.SnapshotInfo)
 			}
 		}
 		boundMemory()
@@ -103,7 +103,7 @@ If the snapshots of some jobs can't be had, the others are written, and the exit
 		}
 		out.Chunks, out.Bytes = job.Tally.Chunks.Load(), job.Tally.Bytes.Load()
 		err = a.result(out, "exported %s to %s, which now holds %d; this run wrote %s", text.Count(len(out.IDs), "snapshot"), job.Dir, out.Snapshots, text.Bytes(out.Bytes))
-		if err = cmp.Or(err, missed); err == nil && c.lastGood {
+		if err = cmp.Or(err, errors.Join(missed, errors.Join(job.LeftOut...))); err == nil && c.lastGood {
 			return checkGood(taken)
 		}
 		return err

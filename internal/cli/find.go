@@ -287,15 +287,16 @@ func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*ch
 		list, r.atNodes = nil, caveat.Searches
 		r.Widen(ctx, site)
 		var others api.Others
-		selected, err := r.selectAt(ctx, site, req, r.readable(&others))
+		found, err := r.selectAt(ctx, site, req, r.readable(&others))
+		selected := found.Sure
 		if err == nil && r.trash {
 			selected, err = r.withTrash(ctx, site, req, selected)
 		}
 		for _, info := range selected {
 			list = append(list, choose.Open(info, "/", r.listersFirst(site, &info), r.warn))
 		}
-		if others.Stay {
-			r.missed = fmt.Errorf("%w; leave out --site to search those too", leftOut(site.Name, others))
+		if r.missed = found.Err(); others.Stay {
+			r.missed = errors.Join(r.missed, fmt.Errorf("%w; leave out --site to search those too", leftOut(site.Name, others)))
 		} else if len(others.Sites) > 0 {
 			r.warn(leftOut(site.Name, others))
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -66,9 +67,17 @@ If some can't be had, the others are held, and the exit code is 1.
 		case lastGood:
 			return holdLastGood(cmd.Context(), a, pick)
 		}
-		args, err := pick.specs(cmd.Context(), args, func(list []api.SnapshotInfo) ([]api.SnapshotInfo, error) {
+		pick.coming = !remove || a.siteName == ""
+		args, err := pick.specs(cmd.Context(), args, func(found choose.Selection) ([]api.SnapshotInfo, error) {
 			if !remove {
-				return list, nil
+				if err := found.Err(); err != nil {
+					a.warnOfEach(err, "those are held too")
+				}
+				return found.All(), nil
+			}
+			list, err := onlyIfDecided(found)
+			if err != nil {
+				return nil, err
 			}
 			if list = slices.DeleteFunc(list, func(s api.SnapshotInfo) bool { return !s.Held }); len(list) == 0 {
 				return nil, errors.New("no snapshot that matches is held")
@@ -90,7 +99,7 @@ If some can't be had, the others are held, and the exit code is 1.
 
 func holdLastGood(ctx context.Context, a *app, pick *picker) error {
 	req, err := pick.latestRequest()
-	if err != nil {
+	if err = cmp.Or(err, pick.checkFlags(nil)); err != nil {
 		return err
 	}
 	each, missed := a.findEachLatest(ctx, req, true)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
@@ -122,7 +123,7 @@ func (a *app) retire(ctx context.Context, hosts []string, terms api.Retirement, 
 	done := 0
 	for terms.Hosts = range slices.Chunk(hosts, api.MaxRetiring) {
 		if err := changeSettingWithKit(ctx, a, kitDir, api.RetireHosts, api.RetireHostsRequest{Retirement: terms}); err != nil {
-			return fmt.Errorf("revoked %s, but retired only %d: %w", text.Count(len(hosts), "host"), done, err)
+			return exit.PartWay(fmt.Sprintf("revoked %s, but retired only %d", text.Count(len(hosts), "host"), done), err)
 		}
 		done += len(terms.Hosts)
 	}

@@ -6,9 +6,19 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/cli/exit"
 )
 
 var errInterrupted = errors.New("interrupted")
+
+// afterInterruption returns what to say in the place of an interrupted command's error: only that, and what it had done.
+func afterInterruption(err error) error {
+	if part, begun := errors.AsType[exit.PartWayError](err); begun {
+		return exit.PartWay(part.Done, errInterrupted)
+	}
+	return errInterrupted
+}
 
 // interruptionError is why a signal has ended a command's context.
 type interruptionError struct{ settled chan struct{} }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -11,8 +12,10 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -47,6 +50,7 @@ until you add --yes.
 		Args: cobra.ArbitraryArgs,
 	}
 	pick := addPickFlags(a, cmd)
+	pick.coming = true
 	yes := cmd.Flags().Bool("yes", false, "lock the snapshots that the options select")
 	cmd.Flags().Func("for", "lock for this `duration`, such as 7y, 30d or 12h; m means minutes", func(value string) (err error) {
 		req.For, err = parseLockLength(value)
@@ -54,11 +58,19 @@ until you add --yes.
 	})
 	require(cmd, "for")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		args, err := pick.specs(cmd.Context(), args, func(list []api.SnapshotInfo) ([]api.SnapshotInfo, error) {
-			if !*yes {
-				return nil, errUnconfirmed(fmt.Sprintf("lock, for %s that nobody can shorten, %s", config.Duration(req.For), describeSelection(list)))
+		var undecided error
+		args, err := pick.specs(cmd.Context(), args, func(found choose.Selection) ([]api.SnapshotInfo, error) {
+			if err := found.Err(); err != nil {
+				undecided = fmt.Errorf("%w\nThose are not locked", err)
 			}
-			return list, nil
+			switch {
+			case len(found.Sure) == 0:
+				return nil, undecided
+			case !*yes:
+				what := fmt.Sprintf("lock, for %s that nobody can shorten, %s", config.Duration(req.For), describeSelection(found.Sure))
+				return nil, errors.Join(undecided, errUnconfirmed(what))
+			}
+			return found.Sure, nil
 		})
 		if err != nil {
 			return err
@@ -82,6 +94,9 @@ until you add --yes.
 		}
 		if err != nil {
 			return err
+		}
+		if undecided != nil {
+			return exit.With(exit.Failed, errors.Join(undecided, checkKept(kept...)))
 		}
 		return checkKept(kept...)
 	}

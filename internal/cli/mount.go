@@ -36,7 +36,7 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			return a.listAt(cmd.Context(), func(site *client.Site) error {
 				pins := &fetch.Pins{Site: site}
 				defer pins.Close()
-				warned := new(sync.Once)
+				warned := new(mountWarnings)
 				cfg.Dir, cfg.Source, cfg.Latest = args[0], pins.Source, a.latestForMount(req, pins)
 				cfg.Snapshots = func(ctx context.Context) iter.Seq2[api.SnapshotInfo, error] {
 					return among.listForMount(ctx, site, req, pins, warned)
@@ -68,20 +68,29 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 	return cmd
 }
 
-// listForMount yields the snapshots to show, and tells pins of those that only other sites list.
-func (n *snapshotFilter) listForMount(ctx context.Context, site *client.Site, req api.LatestRequest, pins *fetch.Pins, warned *sync.Once) iter.Seq2[api.SnapshotInfo, error] {
+// mountWarnings are each given once, however often the list is read.
+type mountWarnings struct{ share, undecided sync.Once }
+
+// listForMount yields the snapshots to show, and tells pins which sites list them.
+func (n *snapshotFilter) listForMount(ctx context.Context, site *client.Site, req api.LatestRequest, pins *fetch.Pins, warned *mountWarnings) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		var others api.Others
-		for info, err := range n.list(ctx, site, req, n.readable(&others)) {
-			if sites := n.listersFirst(site, &info); sites[0] != site {
-				pins.Locate(info.ID, sites...)
-			}
-			if !yield(info, err) {
+		found, err := n.list(ctx, site, req, n.readable(&others))
+		if err != nil {
+			yield(api.SnapshotInfo{}, err)
+			return
+		}
+		for _, info := range found.Sure {
+			pins.Locate(info.ID, n.listersFirst(site, &info)...)
+			if !yield(info, nil) {
 				return
 			}
 		}
+		if err := found.Err(); err != nil {
+			warned.undecided.Do(func() { n.warnOfEach(err, "those are not shown") })
+		}
 		if len(others.Sites) > 0 {
-			warned.Do(func() {
+			warned.share.Do(func() {
 				n.messages.Printf("warning: %v; leave out --site to mount those too", leftOut(site.Name, others))
 			})
 		}

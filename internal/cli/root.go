@@ -136,7 +136,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	code := exit.Code(ctx, err)
 	switch {
 	case code == exit.Interrupted:
-		a.messages.Error(errInterrupted)
+		a.messages.Error(afterInterruption(err))
 	case err != nil && code != exit.ReaderLeft:
 		a.messages.Error(err)
 	}

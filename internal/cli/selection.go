@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -30,56 +30,37 @@ func (n *snapshotFilter) selects(args []string) (bool, error) {
 	case n.hostName == "":
 		return false, errors.New(`name the snapshots by their IDs, or select them with --host, such as --host 'web-*' --latest 1`)
 	}
-	return true, refuseEmpty(n.set, "dataset")
+	return true, nil
 }
 
-// selection returns the snapshots that the flags select, and the site that has listed them.
-func (n *snapshotFilter) selection(ctx context.Context) (list []api.SnapshotInfo, at *client.Site, _ error) {
+// selection returns the snapshots that the flags select, and the site that has listed them. With coming it has all that the site knows of.
+func (n *snapshotFilter) selection(ctx context.Context, coming bool) (found choose.Selection, at *client.Site, _ error) {
 	req, err := n.latestRequest()
 	if err != nil {
-		return nil, nil, err
+		return found, nil, err
 	}
 	err = n.preferComplete(func(site *client.Site, complete bool) (err error) {
 		var others api.Others
 		how := n.readable(&others)
 		at, how.complete = site, complete
-		if list, err = n.selectAt(ctx, site, req, how); err == nil && others.Stay {
+		how.anywhere, how.coming = how.anywhere || coming, coming
+		if found, err = n.selectAt(ctx, site, req, how); err == nil && others.Stay {
 			return fmt.Errorf("%w; leave out --site to select those too", leftOut(site.Name, others))
 		} else if len(others.Sites) > 0 {
 			n.warn(leftOut(site.Name, others))
 		}
 		return err
 	})
-	if err == nil && len(list) == 0 {
+	if err == nil && len(found.Sure)+len(found.Undecided) == 0 {
 		err = errors.New("no snapshot matches: see `meshvault snapshots`")
 	}
-	return list, at, err
+	return found, at, err
 }
 
-// selectAt returns the snapshots at a site that match req and --latest, each dataset's together and oldest first.
-func (n *snapshotFilter) selectAt(ctx context.Context, site *client.Site, req api.LatestRequest, how listing) (list []api.SnapshotInfo, _ error) {
-	for info, err := range n.list(ctx, site, req, how) {
-		if err != nil {
-			return nil, err
-		}
-		list = append(list, info)
-	}
-	byDataset := func(a, b api.SnapshotInfo) int {
-		return cmp.Or(cmp.Compare(a.Snapshot.Host, b.Snapshot.Host), cmp.Compare(a.Snapshot.Dataset, b.Snapshot.Dataset))
-	}
-	slices.SortFunc(list, func(a, b api.SnapshotInfo) int { return cmp.Or(byDataset(a, b), a.Compare(&b)) })
-	return lastOfEach(list, n.last, byDataset), nil
-}
-
-// lastOfEach returns the last n of each run of a list that compares as equal, or all if n is zero.
-func lastOfEach[T any](list []T, n uint, compare func(a, b T) int) []T {
-	kept := []T{}
-	for i, item := range list {
-		if n == 0 || n >= uint(len(list)-i) || compare(item, list[i+int(n)]) != 0 {
-			kept = append(kept, item)
-		}
-	}
-	return kept
+// selectAt returns the snapshots at a site that match req and --latest.
+func (n *snapshotFilter) selectAt(ctx context.Context, site *client.Site, req api.LatestRequest, how listing) (choose.Selection, error) {
+	found, err := n.list(ctx, site, req, how)
+	return found.Newest(n.last), err
 }
 
 // describeSelection counts a selection's snapshots and hosts.
@@ -88,6 +69,7 @@ func describeSelection(list []api.SnapshotInfo) string {
 	for i := range list {
 		hosts = append(hosts, list[i].Snapshot.Host)
 	}
+	slices.Sort(hosts)
 	return text.Count(len(list), "snapshot") + " of " + nameHosts(slices.Compact(hosts), false)
 }
 

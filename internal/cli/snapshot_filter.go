@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"path"
 
 	"github.com/spf13/cobra"
@@ -60,7 +59,7 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 	if req, err = amongDatasets(n.hostName, n.dataset); err != nil {
 		return req, err
 	}
-	if err = refuseEmpty(n.set, "before", "machine"); err != nil {
+	if err = refuseEmpty(n.set, "host", "dataset", "before", "machine"); err != nil {
 		return req, err
 	}
 	if n.machine != "" {
@@ -70,6 +69,9 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 	}
 	req.Tags = n.tags
 	for _, given := range n.paths {
+		if given == "" {
+			return req, errEmpty("path")
+		}
 		if !path.IsAbs(given) {
 			given, _ = localpath.Abs(given) // Without a working folder it matches nothing.
 		}
@@ -88,25 +90,23 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 type listing struct {
 	// complete has a site that is rebuilding refuse, and anywhere has it include what only other sites list.
 	complete, anywhere bool
+	// coming has it include those in a mesh without placement rules too.
+	coming bool
 	// others, unless nil, is set to what the list leaves out.
 	others *api.Others
 }
 
-// list yields the snapshots at a site that match req. Those of a bucket match only if req names their dataset, or n.buckets is set.
-func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest, how listing) iter.Seq2[api.SnapshotInfo, error] {
-	return func(yield func(api.SnapshotInfo, error) bool) {
-		lists := api.Lists{LatestRequest: &req}
-		ask := api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Paths: req.Paths, Complete: how.complete, Buckets: n.buckets, Anywhere: how.anywhere}
-		if len(req.Paths) > 0 && req.Host != "" && n.offline == nil && failover.RecallFence(n.loaded, req.Host).Check(site.Name) != nil {
-			ask.Paths = nil // They only save the site some sending.
-		}
-		if how.others != nil {
-			ask.OthersAmong = &api.LatestRequest{HostPattern: req.HostPattern, Dataset: req.Dataset, DatasetPattern: req.DatasetPattern}
-		}
-		for info, err := range site.SnapshotsBeside(ctx, ask, cmp.Or(how.others, new(api.Others))) {
-			if (err != nil || choose.Matches(ctx, &lists, n.listersFirst(site, &info)[0], info, n.warn)) && !yield(info, err) {
-				return
-			}
-		}
+// list returns the snapshots at a site that match req. Those of a bucket match only if req names their dataset, or n.buckets is set.
+func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest, how listing) (choose.Selection, error) {
+	ask := api.SnapshotsRequest{
+		Host: req.Host, Dataset: req.Dataset, Paths: req.Paths, Buckets: n.buckets, Complete: how.complete, Anywhere: how.anywhere, Coming: how.coming,
 	}
+	if len(req.Paths) > 0 && req.Host != "" && n.offline == nil && failover.RecallFence(n.loaded, req.Host).Check(site.Name) != nil {
+		ask.Paths = nil // They only save the site some sending.
+	}
+	if how.others != nil {
+		ask.OthersAmong = &api.LatestRequest{HostPattern: req.HostPattern, Dataset: req.Dataset, DatasetPattern: req.DatasetPattern}
+	}
+	listers := func(info *api.SnapshotInfo) []*client.Site { return n.listersFirst(site, info) }
+	return choose.Select(ctx, req, site.SnapshotsBeside(ctx, ask, cmp.Or(how.others, new(api.Others))), listers)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -42,20 +42,16 @@ A host that has had several machines also shows which one made the snapshot.`,
 			if everywhere && a.siteName != "" {
 				return errors.New("give --everywhere or --site, and not both")
 			}
-			infos, err := among.listHereOrEverywhere(cmd.Context(), req, everywhere, len(ids) > 0)
+			found, err := among.listHereOrEverywhere(cmd.Context(), req, everywhere, len(ids) > 0)
+			if err == nil && len(ids) > 0 {
+				found, err = named(found, ids, &req)
+			}
 			if err != nil {
 				return err
 			}
-			list := make([]*snapshotJSON, len(infos))
-			for i := range infos {
-				list[i] = describeSnapshot(&infos[i])
-			}
-			if list, err = named(list, ids, &req); err != nil {
-				return err
-			}
-			kept := newest(list, among.last)
-			a.warnOfJobsLeftOut(list, kept)
-			return a.printSnapshots(kept)
+			kept := found.Newest(among.last)
+			a.warnOfJobsLeftOut(found.Newest(0).Sure, kept.All())
+			return cmp.Or(a.printSnapshots(kept.Sure), kept.Err())
 		},
 	}
 	among = newSnapshotFilter(a, cmd)
@@ -76,6 +72,8 @@ type snapshotJSON struct {
 	Parents  []record.ID `json:"parents"`
 	Sites    []string    `json:"sites"`
 	Paths    []string    `json:"paths"`
+	// Job is equal for the snapshots of one job of a dataset, also where their paths don't show that.
+	Job string `json:"job"`
 	// Machine is left out if it is not known.
 	Machine string `json:"machine,omitempty"`
 	// PathsBase64 has the exact bytes, if JSON can't hold some path as text.
@@ -110,7 +108,7 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 	out := &snapshotJSON{
 		ID: info.ID, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin, Time: s.Time, Order: s.Order, Imported: s.Imported, info: info,
 		Parents: append([]record.ID{}, s.Parents...), Sites: append([]string{}, info.Sites...),
-		Paths: []string{}, Tags: append([]string{}, s.Tags...),
+		Job: fmt.Sprintf("%x", s.Job()), Paths: []string{}, Tags: append([]string{}, s.Tags...),
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed, Busy: s.Busy,
 		Shrunken: info.Verdict.Shrunken(), Rewritten: info.Verdict.Rewritten(), LastGood: info.Verdict.LastGood(), Pending: info.Verdict.Pending(),
 		Suspect: info.Verdict.Suspect(), Head: info.Head, Sibling: info.Sibling, Held: info.Held, LockedUntil: info.LockedUntil,
@@ -128,55 +126,52 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 	return out
 }
 
-// named returns the snapshots that the prefixes or "latest" name, or all if there are none.
-func named(list []*snapshotJSON, specs []string, req *api.LatestRequest) ([]*snapshotJSON, error) {
-	if len(specs) == 0 {
-		return list, nil
-	}
-	found := map[*snapshotJSON]bool{}
+// named narrows a selection to the snapshots that the prefixes or "latest" name.
+func named(found choose.Selection, specs []string, req *api.LatestRequest) (choose.Selection, error) {
+	all, meant := found.All(), map[record.ID]bool{}
 	for _, spec := range specs {
 		spec = strings.ToLower(spec)
-		matches := slices.DeleteFunc(slices.Clone(list), func(s *snapshotJSON) bool {
+		matches := slices.DeleteFunc(slices.Clone(all), func(s api.SnapshotInfo) bool {
 			return spec == "" || spec != api.Latest && !strings.HasPrefix(s.ID.String(), spec)
 		})
 		if len(matches) == 0 {
-			return nil, fmt.Errorf("the site lists no snapshot %.80q", spec)
+			return found, fmt.Errorf("the site lists no snapshot %.80q", spec)
 		}
 		if spec == api.Latest {
-			slices.SortFunc(matches, func(a, b *snapshotJSON) int { return byOrder(b, a) })
+			slices.SortFunc(matches, func(a, b api.SnapshotInfo) int { return b.Compare(&a) })
 			if err := checkOneHistory(matches, req); err != nil {
-				return nil, err
+				return found, err
 			}
 			matches = matches[:1]
 		}
 		for _, s := range matches {
-			found[s] = true
+			meant[s.ID] = true
 		}
 	}
-	return slices.Collect(maps.Keys(found)), nil
+	found.Sure = slices.DeleteFunc(found.Sure, func(s api.SnapshotInfo) bool { return !meant[s.ID] })
+	found.Undecided = slices.DeleteFunc(found.Undecided, func(s choose.Undecided) bool { return !meant[s.ID] })
+	return found, nil
 }
 
 // checkOneHistory refuses "latest" among snapshots, given newest first, as every command does.
-func checkOneHistory(list []*snapshotJSON, req *api.LatestRequest) error {
+func checkOneHistory(list []api.SnapshotInfo, req *api.LatestRequest) error {
 	cloned := record.Cloned(func(yield func(*record.Snapshot) bool) {
-		for _, s := range list {
-			if s.Host == list[0].Host && s.Dataset == list[0].Dataset && !yield(&s.info.Snapshot) {
+		for i := range list {
+			if choose.ByDataset(&list[i], &list[0]) == 0 && !yield(&list[i].Snapshot) {
 				return
 			}
 		}
 	})
 	histories := make([]api.History, len(list))
 	for i, s := range list {
-		s.info.Cloned = cloned && s.Host == list[0].Host && s.Dataset == list[0].Dataset
-		histories[i] = s.info.History()
+		s.Cloned = cloned && choose.ByDataset(&s, &list[0]) == 0
+		histories[i] = s.History()
 	}
 	return latest.CheckOne(req, histories[0], histories)
 }
 
-func byOrder(a, b *snapshotJSON) int { return a.info.Compare(b.info) }
-
 // warnOfJobsLeftOut names the jobs that have snapshots in all, and none in kept. A script that archives kept would miss those.
-func (a *app) warnOfJobsLeftOut(all, kept []*snapshotJSON) {
+func (a *app) warnOfJobsLeftOut(all, kept []api.SnapshotInfo) {
 	const mostNamed = 10
 	type job struct {
 		host, dataset string
@@ -184,10 +179,10 @@ func (a *app) warnOfJobsLeftOut(all, kept []*snapshotJSON) {
 	}
 	seen := map[job]bool{}
 	var missed []string
-	for i, s := range slices.Concat(kept, all) {
-		if j := (job{s.Host, s.Dataset, s.info.Snapshot.Job()}); !seen[j] {
-			if seen[j] = true; i >= len(kept) {
-				missed = append(missed, fmt.Sprintf("%s of %s/%s", strings.Join(s.Paths, " "), s.Host, s.Dataset))
+	for i, info := range slices.Concat(kept, all) {
+		if s := &info.Snapshot; !seen[job{s.Host, s.Dataset, s.Job()}] {
+			if seen[job{s.Host, s.Dataset, s.Job()}] = true; i >= len(kept) {
+				missed = append(missed, fmt.Sprintf("%s of %s/%s", strings.Join(choose.SourcePaths(s), " "), s.Host, s.Dataset))
 			}
 		}
 	}
@@ -200,16 +195,11 @@ func (a *app) warnOfJobsLeftOut(all, kept []*snapshotJSON) {
 	}
 }
 
-// newest sorts list by dataset and order, and keeps the last n of each dataset. Zero keeps all.
-func newest(list []*snapshotJSON, n uint) []*snapshotJSON {
-	byDataset := func(a, b *snapshotJSON) int {
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset))
+func (a *app) printSnapshots(infos []api.SnapshotInfo) error {
+	list := make([]*snapshotJSON, len(infos))
+	for i := range infos {
+		list[i] = describeSnapshot(&infos[i])
 	}
-	slices.SortFunc(list, func(a, b *snapshotJSON) int { return cmp.Or(byDataset(a, b), byOrder(a, b)) })
-	return lastOfEach(list, n, byDataset)
-}
-
-func (a *app) printSnapshots(list []*snapshotJSON) error {
 	if a.json {
 		return a.printJSON(list)
 	}

@@ -24,31 +24,36 @@ func (f *front) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRe
 	req.Among.Host = host
 	anyTime := req.Among
 	anyTime.Before = time.Time{} // Later snapshots show which jobs went on.
-	for lists := (api.Lists{LatestRequest: &anyTime}); ; {
-		resp, err := f.listJobsOf(ctx, req, &lists)
-		if err != nil {
+	for among := (&api.Matcher{LatestRequest: &anyTime}); ; {
+		var unread []*record.Snapshot
+		resp, err := f.listJobsOf(ctx, req, among, &unread)
+		if err != nil || len(unread) == 0 {
+			return resp, err
+		}
+		if err := f.lookInto(ctx, among, unread); err != nil {
 			return nil, err
-		}
-		settled := true
-		for _, job := range resp.Jobs {
-			if slices.Contains(job.Sites, f.Catalog.Site) {
-				named, err := lists.Check(ctx, f.Store.Lenient.Nodes(), &job.Snapshot)
-				if err != nil {
-					return nil, err
-				}
-				settled = settled && named
-			}
-		}
-		if settled {
-			return resp, nil
 		}
 	}
 }
 
-func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api.Lists) (*api.JobsResponse, error) {
+// lookInto reads the manifests that may decide whether some listed snapshots match. One that can't be read stays undecided.
+func (f *front) lookInto(ctx context.Context, among *api.Matcher, snapshots []*record.Snapshot) error {
+	for _, s := range snapshots {
+		if !among.WouldLook(s) {
+			continue
+		}
+		if _, err := among.Look(ctx, f.Store.Lenient.Nodes(), s); err != nil && ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listJobsOf adds to unread the snapshots whose manifests could change its reply.
+func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, among *api.Matcher, unread *[]*record.Snapshot) (*api.JobsResponse, error) {
 	resp, datasets, host := &api.JobsResponse{}, 0, req.Among.Host
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
-		resp.Sites = f.Catalog.Mesh.Addresses(r)
+		resp.Sites, resp.Rebuilding = f.Catalog.Mesh.Addresses(r), f.caveat(r).Rebuilding != ""
 		for name := range f.datasets(ctx, r, catalog.DatasetName{Host: cmp.Or(req.After[0], host), Dataset: req.After[1]}) {
 			if host != "" && name.Host != host {
 				break
@@ -57,14 +62,14 @@ func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api
 				continue
 			}
 			entries := slices.Collect(f.Catalog.Snapshots.Dataset(r, name.Host, name.Dataset))
-			if len(req.Among.Paths) > 0 { // Only the keepers can tell whether such a snapshot has the paths.
-				entries = slices.DeleteFunc(entries, func(e catalog.Entry) bool {
-					return e.Snapshot.Abridged() && !e.Lost() && e.State == catalog.StateElsewhere
-				})
+			for _, e := range entries {
+				if e.Visible() && among.WouldLook(&e.Snapshot) {
+					*unread = append(*unread, new(e.Snapshot))
+				}
 			}
-			latest.AddJobs(resp, req, entries, lists.Matches)
+			latest.AddJobs(resp, req, entries, among)
 			datasets++
-			if datasets == jobsPage || len(resp.Jobs)+len(resp.Replaced)+len(resp.Idle) >= 10*jobsPage {
+			if datasets == jobsPage || len(resp.Jobs)+len(resp.Replaced)+len(resp.Idle)+len(resp.Undecided) >= 10*jobsPage {
 				resp.Next = [2]string{name.Host, name.Dataset}
 				break
 			}

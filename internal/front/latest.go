@@ -35,7 +35,7 @@ func (f *front) findLatest(ctx context.Context, req *api.LatestRequest) (*api.La
 		return nil, err
 	}
 	req.Host = host
-	for lists := new(api.Lists); ; {
+	for lists := new(api.Matcher); ; {
 		lists.LatestRequest = new(*req)
 		found := &latest.Choice{Among: lists}
 		resp, err := f.findLatestOf(ctx, found)
@@ -43,6 +43,9 @@ func (f *front) findLatest(ctx context.Context, req *api.LatestRequest) (*api.La
 			return nil, err
 		}
 		if stands, err := found.Stands(ctx, f.Store.Lenient.Nodes()); stands || err != nil {
+			if found.Undecided() {
+				resp.Listed.Undecided = true
+			}
 			return resp, err
 		}
 	}

@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -12,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // One reply lists pageSize snapshots, or as many as have pageBytes of paths and tags.
@@ -55,8 +57,8 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	page, wanted := snapshotPage{}, api.Lists{LatestRequest: &api.LatestRequest{Dataset: req.Dataset, Paths: req.Paths}}
-	return &page.SnapshotsResponse, f.Group.Read(ctx, func(r kv.Reader) error {
+	page, wanted := snapshotPage{}, &api.Matcher{LatestRequest: &api.LatestRequest{Dataset: req.Dataset, Paths: req.Paths}}
+	err = f.Group.Read(ctx, func(r kv.Reader) error {
 		if caveat := f.caveat(r).Rebuilding; req.Complete && caveat != "" {
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
 		}
@@ -71,7 +73,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 				return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
 			}
 		}
-		if ruled && req.Anywhere {
+		if req.Coming || ruled && req.Anywhere {
 			entries = f.Catalog.Snapshots.Anywhere
 		} else if among := req.OthersAmong; ruled && among != nil && len(req.After) == 0 {
 			among.Host = host
@@ -81,7 +83,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 			if !mayKnow(ctx, e) || req.KeptBy != "" && !keeps(e.Snapshot.Host) {
 				continue // the cursor is the caller's to choose
 			}
-			if e.Snapshot.OfBucket() && !buckets || len(req.Paths) > 0 && !wanted.Matches(&e.Snapshot) {
+			if e.Snapshot.OfBucket() && !buckets || len(req.Paths) > 0 && !wanted.MayMatch(&e.Snapshot) {
 				continue
 			}
 			if full := page.add(f.describeUnder(r, e, shareOf(e.Snapshot.Host))); full {
@@ -91,6 +93,25 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 		}
 		return nil
 	})
+	if caller := rpc.Caller(ctx); err == nil && len(req.Paths) > 0 && !caller.MayReadFiles() && caller.Role != trust.Host {
+		page.Snapshots, err = f.decideForViewer(ctx, wanted, page.Snapshots)
+	}
+	return &page.SnapshotsResponse, err
+}
+
+// decideForViewer narrows a page for a caller who gets no paths and can read no manifest, and marks what stays undecided.
+func (f *front) decideForViewer(ctx context.Context, wanted *api.Matcher, page []api.SnapshotInfo) ([]api.SnapshotInfo, error) {
+	var listed []*record.Snapshot
+	for i := range page {
+		if slices.Contains(page[i].Sites, f.Catalog.Site) {
+			listed = append(listed, &page[i].Snapshot)
+		}
+	}
+	err := f.lookInto(ctx, wanted, listed)
+	for i := range page {
+		page[i].Undecided = wanted.Match(&page[i].Snapshot) == api.CantTell
+	}
+	return slices.DeleteFunc(page, func(info api.SnapshotInfo) bool { return !wanted.MayMatch(&info.Snapshot) }), err
 }
 
 func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.ResolveResponse, error) {

@@ -1,7 +1,6 @@
 package offline
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -30,7 +29,7 @@ func (s snapshots) datasets(among *api.LatestRequest) iter.Seq[[]*catalog.Entry]
 }
 
 func (s *Site) findLatest(ctx context.Context, req *api.LatestRequest) (*api.LatestResponse, error) {
-	for lists := (&api.Lists{LatestRequest: req}); ; {
+	for lists := (&api.Matcher{LatestRequest: req}); ; {
 		found, err := s.searchLatest(ctx, lists)
 		if err != nil {
 			return nil, err
@@ -49,6 +48,9 @@ func (s *Site) findLatest(ctx context.Context, req *api.LatestRequest) (*api.Lat
 			resp.Listed.Cloned = found.Cloned(e)
 		}
 		if stands, err := found.Stands(ctx, s.chunks); stands || err != nil {
+			if found.Undecided() {
+				resp.Listed.Undecided = true
+			}
 			return resp, err
 		}
 	}
@@ -56,13 +58,13 @@ func (s *Site) findLatest(ctx context.Context, req *api.LatestRequest) (*api.Lat
 
 func (s *Site) standsIn(id record.ID) bool { return s.disks != nil && s.disks.standIns[id] }
 
-func (s *Site) searchLatest(ctx context.Context, among *api.Lists) (_ *latest.Choice, err error) {
+func (s *Site) searchLatest(ctx context.Context, among *api.Matcher) (_ *latest.Choice, err error) {
 	found := &latest.Choice{Among: among, StandsIn: s.standsIn}
 	for dataset := range s.list.datasets(among.LatestRequest) {
 		found.Search(func(yield func(*catalog.Entry) bool) {
 			for _, recorded := range slices.Backward(dataset) {
 				e := *recorded
-				if !e.Expired() && err == nil && among.Matches(&e.Snapshot) && latest.Later(&e, found.Listed) {
+				if !e.Expired() && err == nil && among.MayMatch(&e.Snapshot) && latest.Later(&e, found.Listed) {
 					var whole bool
 					whole, err = s.arrived(ctx, &e)
 					e.State = e.WithListed(whole)
@@ -76,24 +78,18 @@ func (s *Site) searchLatest(ctx context.Context, among *api.Lists) (_ *latest.Ch
 	return found, err
 }
 
-func (s *Site) listJobs(ctx context.Context, req *api.JobsRequest) (_ *api.JobsResponse, err error) {
+func (s *Site) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsResponse, error) {
 	anyTime := req.Among
 	anyTime.Before = time.Time{} // Later snapshots show which jobs went on.
-	resp, lists := &api.JobsResponse{}, &api.Lists{LatestRequest: &anyTime}
-	matches := func(snapshot *record.Snapshot) bool {
-		if !lists.Matches(snapshot) {
-			return false
-		}
-		named, failure := lists.Check(ctx, s.chunks, snapshot)
-		err = cmp.Or(err, failure)
-		return named
-	}
+	resp, among := &api.JobsResponse{}, &api.Matcher{LatestRequest: &anyTime}
 	for dataset := range s.list.datasets(&anyTime) {
 		entries := make([]catalog.Entry, len(dataset))
 		for i, e := range dataset {
-			entries[i] = *e
+			if entries[i] = *e; !e.Expired() && among.WouldLook(&e.Snapshot) {
+				_, _ = among.Look(ctx, s.chunks, &e.Snapshot) // If that fails, the reply names it as undecided.
+			}
 		}
-		latest.AddJobs(resp, req, entries, matches)
+		latest.AddJobs(resp, req, entries, among)
 	}
-	return resp, err
+	return resp, ctx.Err()
 }

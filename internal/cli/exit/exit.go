@@ -34,6 +34,18 @@ func (e exitError) Unwrap() error { return e.error }
 // With gives an error its exit code, where its cause doesn't imply one.
 func With(code int, err error) error { return exitError{err, code} }
 
+// PartWayError says how far a command had got when it failed or was interrupted.
+type PartWayError struct {
+	Done string
+	err  error
+}
+
+func (e PartWayError) Error() string { return e.Done + ": " + e.err.Error() }
+func (e PartWayError) Unwrap() error { return e.err }
+
+// PartWay adds to an error what has been done all the same. Unlike the error itself, that is also shown after an interruption.
+func PartWay(done string, err error) error { return PartWayError{done, err} }
+
 // Code returns the exit code of a command that ran under ctx, and ended with err.
 func Code(ctx context.Context, err error) int {
 	chosen, isChosen := errors.AsType[exitError](err)

@@ -3,7 +3,6 @@ package record
 import (
 	"bytes"
 	"maps"
-	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 )
@@ -29,14 +28,7 @@ func CentralJob(name string) (job Job) {
 func (j Job) Central() bool { return string(j[:len(centralPrefix)]) == centralPrefix }
 
 // JobOf returns the job that names these paths.
-func JobOf[Path string | []byte](paths []Path) Job {
-	list := make([][]byte, len(paths))
-	for i, path := range paths {
-		list[i] = []byte(path)
-	}
-	slices.SortFunc(list, bytes.Compare)
-	return Job(chunk.Sum(bytes.Join(slices.CompactFunc(list, bytes.Equal), []byte{0})))
-}
+func JobOf[Path string | []byte](paths []Path) Job { return Job(SourceSetOf(paths)) }
 
 // Job returns the job that made s. See also MaybeAbridged.
 func (s *Snapshot) Job() Job {
@@ -48,10 +40,8 @@ func (s *Snapshot) Job() Job {
 
 // Abridged reports that the sources were too many to list, so that Paths has only a folder above them all.
 func (s *Snapshot) Abridged() bool {
-	if s.MadeBy.Central() {
-		return s.Annotations[NoteAbridged] != "" || s.NamesHidden()
-	}
-	return s.Job() != JobOf(s.Paths)
+	set, known := s.SourceSet()
+	return !known || set != SourceSetOf(s.Paths)
 }
 
 // MaybeAbridged reports that s may be abridged without saying so, as versions 1 and 2 were, and so may
@@ -59,7 +49,7 @@ func (s *Snapshot) Abridged() bool {
 func (s *Snapshot) MaybeAbridged() bool { return s.MadeBy == Job{} && len(s.Paths) == 1 }
 
 // SourcesHash is equal for snapshots with the same Paths, which are likely to have similar data.
-func (s *Snapshot) SourcesHash() chunk.Name { return chunk.Name(JobOf(s.Paths)) }
+func (s *Snapshot) SourcesHash() chunk.Name { return chunk.Name(SourceSetOf(s.Paths)) }
 
 // Abridge returns what a record lists of a job's paths, which are absolute and clean: all
 // of them, or if they pass MaxPathBytes, the deepest folder that holds them all and does not.
@@ -88,7 +78,7 @@ func Abridge(paths []string) (listed [][]byte) {
 // Unlike the result of HideNames, it is stored, and has an ID of its own.
 func (s *Snapshot) AbridgeToRoot() {
 	root := [][]byte{[]byte("/")}
-	if s.MadeBy = s.Job(); s.MadeBy.Central() && JobOf(s.Paths) != JobOf(root) {
+	if s.MadeBy = s.Job(); s.MadeBy.Central() && SourceSetOf(s.Paths) != SourceSetOf(root) {
 		notes := map[string]string{NoteAbridged: "true"}
 		maps.Copy(notes, s.Annotations)
 		s.Annotations = notes

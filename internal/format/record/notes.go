@@ -19,7 +19,8 @@ const (
 	NoteConfig = "config"
 	// NotePatterns is a hash of its sources as they were written, before any wildcard was matched.
 	NotePatterns = "patterns"
-	// NoteAbridged is "true" if a central job's sources were too many to list. Its Job, being no hash of them, does not show that.
+	// NoteAbridged is the SourceSet of a snapshot whose record does not list its sources, and whose manifest marks them.
+	// It is "true" if a central job's has no such marks. That one's Job, being no hash of the sources, does not show that it is abridged.
 	NoteAbridged = "abridged"
 )
 

@@ -61,16 +61,16 @@ func (b *Backup) listedPaths() [][]byte {
 	return record.Abridge(b.sources.paths)
 }
 
-func (b *Backup) annotations() map[string]string {
+func (p *pass) annotations() map[string]string {
 	notes := map[string]string{}
-	if b.Checkpoint != "" {
-		notes[record.NoteCheckpoint] = b.Checkpoint
+	if p.Checkpoint != "" {
+		notes[record.NoteCheckpoint] = p.Checkpoint
 	}
-	if b.unlisted.Load() {
+	if p.unlisted.Load() {
 		notes[record.NoteUnlisted] = "true"
 	}
-	if b.Central && record.JobOf(b.listedPaths()) != record.JobOf(b.sources.paths) {
-		notes[record.NoteAbridged] = "true"
+	if p.marksSources {
+		notes[record.NoteAbridged] = record.SourceSetOf(p.sources.paths).String()
 	}
 	return notes
 }

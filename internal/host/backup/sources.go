@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/filter"
 )
 
@@ -159,6 +160,16 @@ func (p *place) grow(names []string, path string, s *Source) *place {
 // locate says where the place is on this host, which is at or above s.
 func (p *place) locate(path string, s *Source) {
 	p.path, p.inCopy = path, s.MappedFrom != "" && len(path) > len(s.MappedFrom)
+}
+
+func (p *place) role() (role manifest.Role) {
+	if p != nil && p.source != nil {
+		role |= manifest.IsSource
+	}
+	if p != nil && len(p.children) > 0 {
+		role |= manifest.LeadsToSource
+	}
+	return role
 }
 
 func (p *place) isNamed() bool { return p != nil && p.named }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/rpc/rpctest"
@@ -49,5 +50,23 @@ func TestACentralJobKeepsItsIdentityWhateverItsPaths(t *testing.T) {
 				t.Errorf("with %d paths the snapshot is %+v", i+1, s)
 			}
 		}
+	}
+}
+
+func TestAnAbridgedSnapshotsManifestHasItsSources(t *testing.T) {
+	h := newHost(t)
+	h.write("outer/inner/letter", noise(0, 10))
+	h.options.Central = true
+	h.options.Sources = []backup.Source{{Path: h.path("outer")}, {Path: h.path("outer/inner")}}
+	for i := range 300 {
+		h.write(fmt.Sprint("letter-", i), noise(i, 10))
+		h.options.Sources = append(h.options.Sources, backup.Source{Path: h.path(fmt.Sprint("letter-", i))})
+	}
+	for range 2 { // The second builds on the first, whose mark on outer must go.
+		s := h.save().Snapshot.Snapshot
+		if marked, complete, err := manifest.MarkedSources(t.Context(), h.site.chunks, s.Root); err != nil || !complete || !s.HasSources(marked) {
+			t.Errorf("of %d sources, %d are marked: %v", len(h.options.Sources), len(marked), err)
+		}
+		h.options.Sources = h.options.Sources[1:]
 	}
 }

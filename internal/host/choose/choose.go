@@ -124,10 +124,17 @@ func (c *Chooser) chooseByID(ctx context.Context, prefix, folder string, among a
 			return err
 		case !strings.HasPrefix(resp.Snapshot.ID.String(), prefix):
 			return fmt.Errorf("site %s answered with another snapshot, %s", sites[0].Name, resp.Snapshot.ID.Short())
-		case !Matches(ctx, &api.Lists{LatestRequest: &among}, sites[0], resp.Snapshot, c.warn):
-			return fmt.Errorf("snapshot %s doesn't have those tags and paths", resp.Snapshot.ID.Short())
 		}
-		found = Open(resp.Snapshot, folder, sites, c.warn)
+		s := Open(resp.Snapshot, folder, sites, c.warn)
+		switch match, err := (&api.Matcher{LatestRequest: &among}).Look(ctx, s.Src, &s.Snapshot); {
+		case err != nil:
+			return err
+		case match == api.No:
+			return fmt.Errorf("snapshot %s doesn't have those tags and paths", s.ID.Short())
+		case match == api.CantTell:
+			return api.Undecided(&s.SnapshotInfo, api.ErrSourcesUnknown)
+		}
+		found = s
 		return nil
 	})
 	if rpc.CodeOf(err) == rpc.NotFound {
@@ -145,15 +152,6 @@ func (c *Chooser) Widen(ctx context.Context, site *client.Site) {
 	if c.Much {
 		site.Widen(ctx, fetch.Width+2) // The pin takes one too.
 	}
-}
-
-// Matches reports whether a snapshot has the tags and paths. It takes a snapshot to have the paths if only its manifest could say, and that can't be read, as by a viewer.
-func Matches(ctx context.Context, lists *api.Lists, site *client.Site, info api.SnapshotInfo, warn func(error)) bool {
-	if matches := lists.Matches(&info.Snapshot); !matches || !info.Snapshot.Abridged() {
-		return matches
-	}
-	named, err := lists.Check(ctx, Open(info, "/", []*client.Site{site}, warn).Src, &info.Snapshot)
-	return named || err != nil
 }
 
 func (c *Chooser) warn(err error) { c.Notify("warning: %v", err) }

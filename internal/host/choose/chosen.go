@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/sources"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 )
 
@@ -53,14 +54,14 @@ func Inside(info *api.SnapshotInfo, sites []*client.Site) []*client.Site {
 // Open returns a snapshot that is read from the first of the sites. warn hears why another had to step in.
 func Open(info api.SnapshotInfo, folder string, sites []*client.Site, warn func(error)) *Chosen {
 	sites = Inside(&info, sites)
-	sources := make([]chunk.Source, len(sites))
+	each := make([]chunk.Source, len(sites))
 	for i, site := range sites {
-		sources[i] = fetch.Source(site, info.ID)
+		each[i] = fetch.Source(site, info.ID)
 	}
 	nodesTo := func(ctx context.Context, path string, depth manifest.Depth) chunk.Map {
 		return fetch.Ahead(ctx, sites[0], info.ID, path, depth)
 	}
-	reader := fetch.NewSites(sources, warn)
+	reader := fetch.NewSites(each, warn)
 	return &Chosen{info, folder, sites[0], reader, sites, new(fetch.Links), reader, nodesTo}
 }
 
@@ -125,11 +126,19 @@ func SourcePaths(s *record.Snapshot) (paths []string) {
 
 // Sources returns the paths that were backed up, from the manifest if the record is too short for them.
 func (s *Chosen) Sources(ctx context.Context) ([]string, error) {
-	paths := SourcePaths(&s.Snapshot)
-	if !s.Snapshot.Abridged() {
-		return paths, nil
+	list, err := sources.Of(ctx, s.Src, &s.Snapshot)
+	return list.Paths, err
+}
+
+// recoverSources gives a snapshot the sources that a fence has kept out of its record, if its manifest shows them for certain.
+// Otherwise it stays abridged, and may seem to have left out any path.
+func (s *Chosen) recoverSources(ctx context.Context) {
+	if !s.Snapshot.Abridged() || !api.Encloses(&s.Snapshot, "/") {
+		return
 	}
-	return manifest.Sources(ctx, s.Src, s.Snapshot.Root, paths[0])
+	if paths, err := s.Sources(ctx); err == nil && s.Snapshot.HasSources(paths) {
+		s.Snapshot.Paths = record.Abridge(paths)
+	}
 }
 
 // Begin prepares for reading all of e, until release is called. Across the WAN, Src then reads from all sites at once.

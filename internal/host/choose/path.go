@@ -22,7 +22,7 @@ const (
 )
 
 // ChooseEntry returns the entry at a path below what arg means. Where "latest" could be of several
-// jobs, it is that of the newest which has the most of the path. It is never an older snapshot of the same job.
+// jobs, it is that of the newest which has the most of the path. It is never an older snapshot of the same job with the same paths.
 // If a newer job leaves that choice in doubt, it is returned together with an error.
 func (c *Chooser) ChooseEntry(ctx context.Context, arg, below string, depth manifest.Depth) (*Chosen, *manifest.Entry, error) {
 	return c.chooseWith(ctx, func(ctx context.Context, arg string, narrow func(*api.LatestRequest), notify func(string, ...any)) (*Chosen, error) {
@@ -89,7 +89,7 @@ func (p *pathSearch) narrow(req *api.LatestRequest) {
 	// A job that saves only parts of a folder may have seen a disk there, or have newer files.
 	req.Whole = p.best != nil && (p.best.share == entire || p.best.share == covered && !p.best.entry.IsEmptyDir() && !p.best.Snapshot.KnowsMounts())
 	for _, c := range p.seen {
-		req.ExceptJobs = append(req.ExceptJobs, api.DatasetJob{Dataset: c.Snapshot.Dataset, Job: c.Snapshot.Job()})
+		req.ExceptJobs = append(req.ExceptJobs, api.JobAsIn(&c.Snapshot))
 	}
 }
 

@@ -16,11 +16,18 @@ import (
 // A pin holds back the site's collection, so only the last few snapshots that were read keep theirs, and not for ever.
 const maxPins, pinIdle = 16, time.Hour
 
+// avoidFor is how long a site that was unreachable is asked last.
+const avoidFor = time.Minute
+
 // Pins is for a reader that goes from one snapshot to another, and does not know when it has done with one.
 type Pins struct {
 	Site *client.Site
+	// SkipFor is how long a site that was unreachable is not asked at all, so that thousands of snapshots don't each wait for it.
+	SkipFor time.Duration
 	// located has the sites that Locate has named.
 	located sync.Map
+	// outages has the outcome of the last read that found each site unreachable.
+	outages sync.Map
 
 	mu sync.Mutex
 	// held are in the order of their last use.
@@ -47,23 +54,56 @@ func (p *Pins) sitesOf(id record.ID) []*client.Site {
 	return []*client.Site{p.Site}
 }
 
-// Source reads a snapshot, and keeps it from being freed meanwhile. Reading goes on if that can't be had.
-// If the snapshot's site is unreachable or no longer lists it, the next one that serves it takes its place.
+// Source reads a snapshot through At.
 func (p *Pins) Source(id record.ID) chunk.Source {
-	return sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-		sites := p.sitesOf(id)
-		data, err := p.read(ctx, sites[0], id, names)
-		for i := 1; i < len(sites) && (errors.Is(err, client.ErrUnreachable) || rpc.CodeOf(err) == rpc.NotFound); i++ {
-			if data, err := p.read(ctx, sites[i], id, names); err == nil {
-				p.Locate(id, slices.Concat(sites[i:], sites[:i])...)
-				return data, nil
-			}
-		}
+	return sourceFunc(func(ctx context.Context, names []chunk.Name) (data [][]byte, err error) {
+		err = p.At(ctx, id, func(site *client.Site) (err error) {
+			data, err = site.Source(id).Get(ctx, names)
+			return err
+		})
 		return data, err
 	})
 }
 
-func (p *Pins) read(ctx context.Context, site *client.Site, id record.ID, names []chunk.Name) ([][]byte, error) {
+// At runs read at a site that has a snapshot, and keeps that from being dropped or freed meanwhile. Reading goes on if no pin can be had.
+// If the site fails or does not list the snapshot, the next one that serves it takes its place.
+func (p *Pins) At(ctx context.Context, id record.ID, read func(*client.Site) error) (failure error) {
+	var sites, failing []*client.Site
+	for _, site := range p.sitesOf(id) {
+		if p.outage(site, avoidFor) == nil {
+			sites = append(sites, site)
+		} else {
+			failing = append(failing, site)
+		}
+	}
+	sites = append(sites, failing...)
+	for i, site := range sites {
+		err := p.outage(site, p.SkipFor)
+		if err == nil {
+			err = p.read(ctx, site, id, read)
+		}
+		if err == nil && i > 0 {
+			p.Locate(id, slices.Concat(sites[i:], sites[:i])...)
+		}
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		if failure == nil || rpc.CodeOf(failure) == rpc.NotFound && rpc.CodeOf(err) != rpc.NotFound {
+			failure = err
+		}
+	}
+	return failure
+}
+
+// outage returns why a site was unreachable within some time, or nil.
+func (p *Pins) outage(site *client.Site, within time.Duration) error {
+	if last, ok := p.outages.Load(site.Name); ok && time.Since(last.(outcome).at) < within {
+		return last.(outcome).err
+	}
+	return nil
+}
+
+func (p *Pins) read(ctx context.Context, site *client.Site, id record.ID, read func(*client.Site) error) error {
 	held := p.use(ctx, site, id)
 	if held != nil {
 		select {
@@ -71,12 +111,15 @@ func (p *Pins) read(ctx context.Context, site *client.Site, id record.ID, names 
 		case <-ctx.Done():
 		}
 	}
-	data, err := site.Source(id).Get(ctx, names)
+	err := read(site)
+	if errors.Is(err, client.ErrUnreachable) {
+		p.outages.Store(site.Name, outcome{err, time.Now()})
+	}
 	if held != nil && rpc.CodeOf(err) == rpc.NotFound { // The site may yet get the snapshot, and must then be asked again.
 		held.idle.Stop()
 		held.release()
 	}
-	return data, err
+	return err
 }
 
 func (p *Pins) use(ctx context.Context, site *client.Site, id record.ID) *heldPin {

@@ -121,7 +121,7 @@ func (r *Restore) unrestorable(report []api.DatasetReport) (outcomes []Outcome) 
 	for _, row := range buckets {
 		r.warn(fmt.Errorf("host %s has the bucket %s, which is not restored here; restore it with the program that wrote it", row.Host, row.Dataset))
 	}
-	for _, a := range absent {
+	for _, a := range append(absent, r.Fleet.Undecided...) {
 		outcomes, named[a.Host] = append(outcomes, Outcome{Host: a.Host, Dataset: a.Dataset, State: Failed, Reason: a.Reason}), true
 	}
 	for _, pattern := range r.Fleet.Unmatched {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
@@ -47,4 +48,31 @@ func (f *Fleet) Report(ctx context.Context) []api.DatasetReport {
 	}
 	f.warn(fmt.Errorf("hosts that have no snapshot may go unnamed: %w", failure))
 	return nil
+}
+
+// noteUndecided sets f.Undecided from the snapshots that no site in reach has ruled in or out. One that its job has since followed with a match does not count.
+func (f *Fleet) noteUndecided(snapshots []api.SnapshotInfo) {
+	noted := map[[2]string]bool{}
+	for _, open := range snapshots {
+		s := &open.Snapshot
+		patterns := slices.DeleteFunc(slices.Clone(f.hosts), func(pattern string) bool { return !glob.Match(pattern, s.Host) })
+		followed := slices.ContainsFunc(ofDataset(f.Jobs, s.Host, s.Dataset), func(job api.SnapshotInfo) bool {
+			return job.Snapshot.Job() == s.Job() && job.Compare(&open) >= 0
+		})
+		if name := [2]string{s.Host, s.Dataset}; len(patterns) > 0 && !followed && !noted[name] {
+			noted[name] = true
+			f.Undecided = append(f.Undecided, Absence{s.Host, s.Dataset, api.Undecided(&open, f.whyUndecided(&open)).Error()})
+			f.Unmatched = slices.DeleteFunc(f.Unmatched, func(pattern string) bool { return slices.Contains(patterns, pattern) })
+		}
+	}
+}
+
+func (f *Fleet) whyUndecided(open *api.SnapshotInfo) error {
+	switch {
+	case len(open.Sites) == 0:
+		return errors.New("its sources can't be read")
+	case slices.ContainsFunc(f.reachable(), func(site *client.Site) bool { return slices.Contains(open.Sites, site.Name) }):
+		return api.ErrSourcesUnknown
+	}
+	return fmt.Errorf("it is whole only at %s", strings.Join(open.Sites, ", "))
 }

@@ -71,11 +71,12 @@ func (f *Fleet) Each(ctx context.Context, chosenSite bool, notify func(string, .
 	for _, job := range f.Idle {
 		f.warn(Stopped(&job, "left out"))
 	}
+	var absent []Absence
 	if f.LastGood { // After an attack, a host without any snapshot is the worst case.
-		absent, _ := f.Absent(f.Report(ctx), f.hosts)
-		for _, a := range absent {
-			missed = append(missed, fmt.Errorf("%s: %s", strings.TrimSuffix("host "+a.Host+", dataset "+a.Dataset, ", dataset "), a.Reason))
-		}
+		absent, _ = f.Absent(f.Report(ctx), f.hosts)
+	}
+	for _, a := range append(absent, f.Undecided...) {
+		missed = append(missed, fmt.Errorf("%s: %s", strings.TrimSuffix("host "+a.Host+", dataset "+a.Dataset, ", dataset "), a.Reason))
 	}
 	if len(all)+len(missed) > 0 {
 		return all, errors.Join(missed...)

@@ -32,6 +32,8 @@ type Fleet struct {
 	Later []api.SnapshotInfo
 	// Idle has the jobs that used to run beside those in Jobs, and are left out since they have not run lately.
 	Idle []api.SnapshotInfo
+	// Undecided has the datasets that may have another job with the request's paths, or a newer snapshot of one.
+	Undecided []Absence
 	// replaced is sorted like Jobs.
 	replaced []api.SnapshotInfo
 
@@ -59,6 +61,7 @@ func FindFleet(ctx context.Context, sites []*client.Site, others Others, among a
 	}
 	jobs, unmatched := merge(known, hosts)
 	f.Jobs, f.replaced, f.Idle, f.Unmatched = jobs.Current, jobs.Replaced, jobs.Idle, unmatched
+	f.noteUndecided(known.Undecided)
 	if among.Before.IsZero() {
 		return f, nil
 	}
@@ -105,6 +108,13 @@ func (f *Fleet) list(ctx context.Context, among api.LatestRequest, others Others
 		if err != nil {
 			f.drop(sites[i], err)
 		}
+		lists[i].Undecided = slices.DeleteFunc(lists[i].Undecided, func(s api.SnapshotInfo) bool {
+			// A site that lists it has read its manifest, and itself names what that leaves open.
+			return !slices.Contains(s.Sites, sites[i].Name) && slices.ContainsFunc(sites, func(lister *client.Site) bool {
+				at := slices.Index(sites, lister)
+				return slices.Contains(s.Sites, lister.Name) && errs[at] == nil && !lists[at].Rebuilding
+			})
+		})
 		addJobs(&known, &lists[i])
 	}
 	return known, nil
@@ -127,6 +137,7 @@ func listJobs(ctx context.Context, site *client.Site, among api.LatestRequest) (
 
 func addJobs(to, more *api.JobsResponse) {
 	to.Jobs, to.Replaced, to.Idle = append(to.Jobs, more.Jobs...), append(to.Replaced, more.Replaced...), append(to.Idle, more.Idle...)
+	to.Undecided, to.Rebuilding = append(to.Undecided, more.Undecided...), to.Rebuilding || more.Rebuilding
 }
 
 // merge keeps the jobs of the hosts that match, each once. A job is replaced if a site that knows its newest snapshot says so, and idle if all of those do.
@@ -300,7 +311,7 @@ func (f *Fleet) locate(ctx context.Context, job *api.SnapshotInfo, req api.Lates
 		}
 	}
 	best, missed := all.newest()
-	if best == nil || !slices.ContainsFunc(all.answered(), func(r *reply) bool { return !r.Stale }) {
+	if best == nil || best.Listed.Undecided || !slices.ContainsFunc(all.answered(), func(r *reply) bool { return !r.Stale }) {
 		_, err := all.decide(false)
 		return nil, nil, nil, err
 	}

@@ -143,7 +143,7 @@ func pollFor(ctx context.Context, sites []*client.Site, req *api.LatestRequest, 
 // manifests, where a site that can has answered. One that keeps none of a host would otherwise offer another job's for ever.
 func (all replies) dropGuesses(req *api.LatestRequest) {
 	for _, r := range all.answered() {
-		if p := r.Pending; p != nil && p.Elsewhere && len(req.Paths) > 0 && p.Snapshot.Abridged() &&
+		if p := r.Pending; p != nil && (&api.Matcher{LatestRequest: req}).Match(&p.Snapshot) == api.CantTell &&
 			slices.ContainsFunc(all.answered(), func(other *reply) bool { return other.Rebuilding == "" && slices.Contains(p.Sites, other.site.Name) }) {
 			r.Pending = nil
 		}
@@ -284,6 +284,8 @@ func (all replies) decide(chosenSite bool) (*reply, error) {
 		return nil, fmt.Errorf("%s, and lists %w yet", first.Rebuilding, ErrNone)
 	case best == nil:
 		return nil, fmt.Errorf("site %s lists %w; `meshvault snapshots` shows what it has", first.site.Name, ErrNone)
+	case best.Listed.Undecided:
+		return nil, fmt.Errorf("%w; name a snapshot by its ID", api.Undecided(best.Listed, api.ErrSourcesUnknown))
 	}
 	return best, nil
 }

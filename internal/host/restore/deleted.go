@@ -23,6 +23,8 @@ func (l *Layer) Lacks(ctx context.Context, older *Layer) (lack Lack, err error) 
 	}
 	top := manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(older.snapshot.Root), New: manifest.Root(l.snapshot.Root)}
 	open := []folder{{}}
+	// A source that l lacks has gone from the host only if the same wildcards would have matched it.
+	wouldMatch := l.snapshot.Wording() == older.snapshot.Wording() && l.snapshot.HasSources(l.sources)
 	err = manifest.Compare(ctx, older.src, l.src, top, nil, func(c manifest.Change) error {
 		depth := c.Path.Depth()
 		f := open[depth]
@@ -30,7 +32,7 @@ func (l *Layer) Lacks(ctx context.Context, older *Layer) (lack Lack, err error) 
 			if depth > 0 {
 				f.view = l.Sees(ctx, older, c, f.view)
 			}
-			f.lists = f.view.Sight == Seen && c.New.Omitted == "" && (l.OnlyLeads(c) || l.HasAllOf(c.New))
+			f.lists = f.view.Sight == Seen && c.New.Omitted == "" && (wouldMatch && l.OnlyLeads(c) || l.HasAllOf(c.New))
 		} else if at := c.Path.String(); f.lists && !c.Old.Mount && !l.Names(at) && !l.above[at] {
 			lack.Deleted = append(lack.Deleted, c)
 		} else {

@@ -1,6 +1,7 @@
 package seed
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -13,21 +14,25 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/filelock"
 	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/host/failover"
+	"github.com/meshvault/meshvault/internal/host/fetch"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/scratch"
 )
 
 const lockFile = "meshvault-seed.lock"
 
-// Wanted is a snapshot, and a site that lists it.
+// Wanted is a snapshot, and the sites at which to look for it.
 type Wanted struct {
 	api.SnapshotInfo
-	Site *client.Site
+	From []*client.Site
 }
 
 // Archiving adds snapshots to an archive, which it makes if need be.
 type Archiving struct {
-	// Snapshots must not be empty.
+	// Snapshots must not be empty. Run takes out those that no site serves when their turn comes, and LeftOut then names them.
 	Snapshots []Wanted
+	LeftOut   []error
 	Dir       string
 	// Repair reads all that the archive holds, and not only what these snapshots reuse.
 	Repair bool
@@ -38,6 +43,7 @@ type Archiving struct {
 	Warn func(error)
 
 	*shipment
+	pins fetch.Pins
 }
 
 // Run returns how many snapshots the archive then holds. Unless it fails, they are all synced.
@@ -57,11 +63,16 @@ func (a *Archiving) Run(ctx context.Context) (held int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	a.pins.SkipFor = failover.StaleAfter
+	defer a.pins.Close()
+	for _, s := range a.Snapshots {
+		a.pins.Locate(s.ID, s.From...)
+	}
 	archive, err := a.open(ctx, w)
 	if err != nil {
 		return 0, err
 	}
-	if a.shipment, err = newShipment(a.Scratch, a.Tally); err != nil {
+	if a.shipment, err = newShipment(&a.pins, a.Scratch, a.Tally); err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, a.names.close()) }()
@@ -82,7 +93,10 @@ func (a *Archiving) Run(ctx context.Context) (held int, err error) {
 
 // open labels a folder that is no archive yet.
 func (a *Archiving) open(ctx context.Context, w *writer) (*Archive, error) {
-	site := a.Snapshots[0].Site
+	site, err := a.anySite(ctx)
+	if err != nil {
+		return nil, err
+	}
 	askKey := func(req *api.SeedKeyRequest) ([32]byte, error) {
 		resp, err := client.Call(ctx, site, api.SeedKey, req)
 		if err != nil {
@@ -102,6 +116,32 @@ func (a *Archiving) open(ctx context.Context, w *writer) (*Archive, error) {
 	err = l.write(a.Dir)
 	w.label = l
 	return &Archive{a.Dir, l, key, a.Warn}, err
+}
+
+// anySite returns a site that serves one of the snapshots.
+func (a *Archiving) anySite(ctx context.Context) (site *client.Site, first error) {
+	for _, s := range a.Snapshots {
+		site, err := a.reach(ctx, s)
+		if err == nil || !isAway(err) {
+			return site, err
+		}
+		first = cmp.Or(first, err)
+	}
+	return nil, first
+}
+
+// reach pins a snapshot at a site that serves it.
+func (a *Archiving) reach(ctx context.Context, s Wanted) (at *client.Site, err error) {
+	err = a.pins.At(ctx, s.ID, func(site *client.Site) (err error) {
+		at = site
+		_, err = client.Call(ctx, site, api.Read, &api.ReadRequest{Snapshot: s.ID})
+		return err
+	})
+	return at, err
+}
+
+func isAway(err error) bool {
+	return errors.Is(err, client.ErrUnreachable) || rpc.CodeOf(err) == rpc.NotFound
 }
 
 // learnNames enters the chunks that the archive holds.
@@ -125,12 +165,23 @@ func (a *Archiving) learnNames(ctx context.Context, archive *Archive) error {
 func (a *Archiving) plan(ctx context.Context, start func(read)) error {
 	slices.SortFunc(a.Snapshots, func(x, y Wanted) int { return y.Compare(&x.SnapshotInfo) })
 	a.Snapshots = slices.CompactFunc(a.Snapshots, func(x, y Wanted) bool { return x.ID == y.ID })
+	var planned []Wanted
 	for _, s := range a.Snapshots {
-		if err := a.planSnapshot(ctx, s.Site, s.SnapshotInfo, start); err != nil {
+		// Once a snapshot is begun it can't be left out, since later ones count on its chunks.
+		site, err := a.reach(ctx, s)
+		if isAway(err) {
+			a.LeftOut = append(a.LeftOut, fmt.Errorf("snapshot %s of %s is left out: %s", s.ID.Short(), s.Snapshot.Host, err.Error()))
+			continue
+		}
+		if err == nil {
+			err = a.planSnapshot(ctx, s.SnapshotInfo, start)
+		}
+		if err != nil {
 			return err
 		}
-		a.bases[datasetOf(s.SnapshotInfo)] = s.Snapshot.Root
+		planned, a.bases[datasetOf(s.SnapshotInfo)] = append(planned, Wanted{s.SnapshotInfo, []*client.Site{site}}), s.Snapshot.Root
 	}
+	a.Snapshots = planned
 	return nil
 }
 
@@ -142,7 +193,7 @@ func (a *Archiving) list(ctx context.Context, archive *Archive, w *writer) (held
 	for _, s := range a.Snapshots {
 		if listed.copies[s.ID] < 2 {
 			if s.Verdict.Pending() {
-				s.Site.AwaitVerdict(ctx, &s.SnapshotInfo)
+				s.From[0].AwaitVerdict(ctx, &s.SnapshotInfo)
 			}
 			fresh, listed.copies[s.ID] = append(fresh, s.SnapshotInfo), 2
 		}

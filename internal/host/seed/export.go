@@ -54,7 +54,7 @@ func (e *Export) Run(ctx context.Context) (err error) {
 	if e.For == e.From.Name {
 		return rpc.Errorf(rpc.Conflict, "site %s can't be its own source: name another with --site", e.For)
 	}
-	if e.shipment, err = newShipment(e.Scratch, e.Tally); err != nil {
+	if e.shipment, err = newShipment(oneSite{e.From}, e.Scratch, e.Tally); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, e.names.close()) }()
@@ -177,7 +177,7 @@ func (e *Export) planDataset(ctx context.Context, dataset []api.SnapshotInfo, st
 	}
 	for _, info := range dataset {
 		if !held(info) {
-			if err := e.planSnapshot(ctx, e.From, info, start); e.misses(info.ID, err) {
+			if err := e.planSnapshot(ctx, info, start); e.misses(info.ID, err) {
 				continue
 			} else if err != nil {
 				return err

@@ -31,6 +31,8 @@ type shipment struct {
 	key   [32]byte
 	names *nameSet
 	tally *Tally
+	// from reads the snapshots.
+	from reader
 	// bases has, for each dataset, a tree that the receiver has or the disks will.
 	bases map[datasetName]chunk.Name
 	// nodesTwice gives manifest nodes packs of their own, which are written twice.
@@ -39,6 +41,19 @@ type shipment struct {
 	old *oldChunks
 	// mayMiss lets it go on without a snapshot that the site has dropped or freed meanwhile.
 	mayMiss bool
+}
+
+// reader is fetch.Pins, or oneSite.
+type reader interface {
+	At(ctx context.Context, id record.ID, read func(*client.Site) error) error
+	Source(record.ID) chunk.Source
+}
+
+// oneSite reads at one site, and takes no pins.
+type oneSite struct{ *client.Site }
+
+func (s oneSite) At(_ context.Context, _ record.ID, read func(*client.Site) error) error {
+	return read(s.Site)
 }
 
 // misses reports whether an error only says that a snapshot has gone, and tallies that.
@@ -50,14 +65,13 @@ func (s *shipment) misses(id record.ID, err error) bool {
 	return true
 }
 
-func newShipment(scratch string, tally *Tally) (*shipment, error) {
+func newShipment(from reader, scratch string, tally *Tally) (*shipment, error) {
 	names, err := newNameSet(scratch)
-	return &shipment{names: names, tally: tally, bases: map[datasetName]chunk.Name{}}, err
+	return &shipment{from: from, names: names, tally: tally, bases: map[datasetName]chunk.Name{}}, err
 }
 
 // read is chunks of one snapshot.
 type read struct {
-	site     *client.Site
 	snapshot record.ID
 	names    []chunk.Name
 	size     uint64
@@ -110,7 +124,11 @@ func (s *shipment) produce(ctx context.Context, plan planner, packs chan<- seale
 	group.SetLimit(readers)
 	err := plan(ctx, func(r read) {
 		group.Go(func() error {
-			p, err := s.seal(ctx, r)
+			var p sealedPack
+			err := s.from.At(ctx, r.snapshot, func(site *client.Site) (err error) {
+				p, err = s.seal(ctx, site, r)
+				return err
+			})
 			if s.misses(r.snapshot, err) {
 				return nil
 			} else if err != nil {
@@ -128,15 +146,15 @@ func (s *shipment) produce(ctx context.Context, plan planner, packs chan<- seale
 }
 
 // planSnapshot reads what is neither on the disks nor in the base of the snapshot's dataset.
-func (s *shipment) planSnapshot(ctx context.Context, site *client.Site, info api.SnapshotInfo, start func(read)) error {
-	once, twice := read{site: site, snapshot: info.ID}, read{site: site, snapshot: info.ID, twice: true}
+func (s *shipment) planSnapshot(ctx context.Context, info api.SnapshotInfo, start func(read)) error {
+	once, twice := read{snapshot: info.ID}, read{snapshot: info.ID, twice: true}
 	flush := func(r *read) {
 		if len(r.names) > 0 {
 			start(*r)
 			r.names, r.size = nil, 0
 		}
 	}
-	err := manifest.Diff(ctx, site.Source(info.ID), s.bases[datasetOf(info)], info.Snapshot.Root, func(item manifest.Item) error {
+	err := manifest.Diff(ctx, s.from.Source(info.ID), s.bases[datasetOf(info)], info.Snapshot.Root, func(item manifest.Item) error {
 		if item.Absent {
 			return &manifest.MissingError{Name: item.Name}
 		}
@@ -169,8 +187,8 @@ func (s *shipment) planSnapshot(ctx context.Context, site *client.Site, info api
 	return nil
 }
 
-func (s *shipment) seal(ctx context.Context, r read) (sealedPack, error) {
-	resp, err := client.Call(ctx, r.site, api.Read, &api.ReadRequest{Snapshot: r.snapshot, Names: r.names})
+func (s *shipment) seal(ctx context.Context, site *client.Site, r read) (sealedPack, error) {
+	resp, err := client.Call(ctx, site, api.Read, &api.ReadRequest{Snapshot: r.snapshot, Names: r.names})
 	if err != nil {
 		return sealedPack{}, err
 	}

@@ -9,14 +9,31 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
+// jobAndSources is a kind of snapshot of which a reply names only the newest as undecided.
+type jobAndSources struct {
+	record.Job
+	record.SourceSet
+	listed bool
+}
+
 // AddJobs adds a dataset's jobs to a reply, given its snapshots in any state. Each machine of a cloned dataset has jobs of its own.
 // Only the snapshots count that match, at any time.
-func AddJobs(resp *api.JobsResponse, req *api.JobsRequest, entries []catalog.Entry, match func(*record.Snapshot) bool) {
+func AddJobs(resp *api.JobsResponse, req *api.JobsRequest, entries []catalog.Entry, among *api.Matcher) {
 	slices.SortFunc(entries, func(a, b catalog.Entry) int { return compare(&b, &a) })
 	// histories[0] has all snapshots. It counts for the jobs whose newest has no machine.
 	cloned, histories := catalog.Cloned(entries), map[record.Machine][]api.SnapshotInfo{}
+	undecided := map[jobAndSources]bool{}
 	for _, e := range entries {
-		if info := (api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites, Cloned: cloned}); !e.Expired() && match(&e.Snapshot) {
+		info := api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites, Cloned: cloned}
+		switch match := among.Match(&e.Snapshot); {
+		case e.Expired() || match == api.No:
+		case match == api.CantTell:
+			set, _ := e.Snapshot.SourceSet()
+			kind := jobAndSources{e.Snapshot.Job(), set, e.Listed()}
+			if !undecided[kind] && (req.Among.Before.IsZero() || !e.Snapshot.Time.After(req.Among.Before)) {
+				undecided[kind], resp.Undecided = true, append(resp.Undecided, info)
+			}
+		default:
 			histories[0] = append(histories[0], info)
 			if machine := info.History().Machine; machine != 0 {
 				histories[machine] = append(histories[machine], info)

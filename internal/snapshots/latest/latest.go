@@ -18,7 +18,7 @@ const maxTrashed = 256
 
 // Choice holds the newest snapshots that match a request, by their state.
 type Choice struct {
-	Among *api.Lists
+	Among *api.Matcher
 	// StandsIn is catalog.Snapshots.StandsIn.
 	StandsIn func(record.ID) bool
 
@@ -114,17 +114,22 @@ func (c *Choice) Stands(ctx context.Context, nodes chunk.Source) (bool, error) {
 		if h.Entry == nil || !h.Listed() {
 			continue
 		}
-		named, err := c.Among.Check(ctx, nodes, &h.Snapshot)
+		match, err := c.Among.Look(ctx, nodes, &h.Snapshot)
 		if err != nil {
 			return false, err
 		}
-		stands = stands && named
+		stands = stands && match != api.No
 	}
 	return stands, nil
 }
 
+// Undecided reports whether Listed may lack the request's paths, after Stands.
+func (c *Choice) Undecided() bool {
+	return c.Listed != nil && c.Among.Match(&c.Listed.Snapshot) == api.CantTell
+}
+
 func (c *Choice) matches(e *catalog.Entry) bool {
-	return c.Among.Matches(&e.Snapshot) && !slices.Contains(c.Among.Except, e.ID)
+	return c.Among.MayMatch(&e.Snapshot) && !slices.Contains(c.Among.Except, e.ID)
 }
 
 // consider takes a dataset's snapshots newest first. It reports whether one matches and can be restored, so that no older one can win.
