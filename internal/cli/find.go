@@ -40,6 +40,8 @@ type findRun struct {
 	atNodes        bool
 	trashed        map[record.ID]bool
 	oldest, newest string
+	// listedAt is the site whose list has the snapshots, unless they were named.
+	listedAt *client.Site
 	// missed names the jobs whose latest snapshots can't be had. The others are searched all the same.
 	missed error
 }
@@ -96,7 +98,7 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	if err != nil {
 		return err
 	}
-	hits, unsearched, away := 0, []string{}, map[*client.Site]error{}
+	hits, unsearched, away := 0, []string{}, map[string]error{}
 	for step, err := range r.steps(ctx, snapshots, patterns) {
 		if err != nil {
 			return err
@@ -105,8 +107,8 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 		search := step.replay
 		if step.Searched == nil {
 			search = func(visit func(browse.Match) error) error {
-				if !slices.ContainsFunc(s.Sites, func(site *client.Site) bool { return away[site] == nil }) {
-					return away[s.Site] // Each snapshot would wait for them again.
+				if listers := s.SnapshotInfo.Sites; len(listers) > 0 && !slices.ContainsFunc(listers, func(site string) bool { return away[site] == nil }) {
+					return away[listers[0]] // Each snapshot would wait for them again.
 				}
 				return finder.Search(ctx, sourceFor(ctx, snapshots, step.index, anywhere), s.Snapshot.Root, visit)
 			}
@@ -114,9 +116,9 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 			unsearched = append(unsearched, s.ID.Short()+": "+step.Problem)
 		}
 		matches, err := r.printMatches(s, hits == 0, outside, search)
-		if hits += min(matches, 1); keepersAway(s, err) {
+		if hits += min(matches, 1); r.keepersAway(s, err) {
 			unsearched = append(unsearched, s.ID.Short()+": "+err.Error())
-			for _, site := range s.Sites {
+			for _, site := range s.SnapshotInfo.Sites {
 				away[site] = err
 			}
 		} else if err != nil {
@@ -150,7 +152,7 @@ func (r *findRun) printMatches(s *choose.Chosen, first bool, outside func(browse
 		matches++
 		return r.print(s, m, first, matches == 1)
 	})
-	if matches > 0 && r.json && (err == nil || keepersAway(s, err)) {
+	if matches > 0 && r.json && (err == nil || r.keepersAway(s, err)) {
 		_, unwritten := fmt.Fprintf(r.stdout, "],\"hits\":%d}\n", matches)
 		err = cmp.Or(unwritten, err)
 	}
@@ -284,7 +286,7 @@ func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*ch
 		} else if caveat.Rebuilding != "" && complete {
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Rebuilding)
 		}
-		list, r.atNodes = nil, caveat.Searches
+		list, r.atNodes, r.listedAt = nil, caveat.Searches, site
 		r.Widen(ctx, site)
 		var others api.Others
 		found, err := r.selectAt(ctx, site, req, r.readable(&others))

@@ -115,33 +115,61 @@ func (r *findRun) spread(ctx context.Context, snapshots []*choose.Chosen, patter
 
 // searchAtNode starts a call for what is left of a batch.
 func (r *findRun) searchAtNode(ctx context.Context, batch *batchOfSearch, snapshots []*choose.Chosen, patterns []string) {
+	batch.done = make(chan struct{})
+	go func() {
+		defer close(batch.done)
+		batch.results, batch.err = r.searchAtAny(ctx, snapshots[batch.from:batch.to], patterns)
+	}()
+}
+
+// searchAtAny returns the results of at least the first of some snapshots, which have the same Sites. It asks each site for those that
+// the ones before did not hold.
+func (r *findRun) searchAtAny(ctx context.Context, snapshots []*choose.Chosen, patterns []string) ([]api.Searched, error) {
 	req := &api.SearchRequest{IgnoreCase: r.ignoreCase}
 	for _, pattern := range patterns {
 		req.Patterns = append(req.Patterns, []byte(pattern))
 	}
-	for _, s := range snapshots[batch.from:batch.to] {
-		req.Snapshots = append(req.Snapshots, s.ID)
+	results, open := make([]api.Searched, len(snapshots)), make([]int, len(snapshots))
+	for i := range open {
+		open[i] = i
 	}
-	batch.done = make(chan struct{})
-	go func() {
-		defer close(batch.done)
-		first := snapshots[batch.from]
-		for _, site := range first.Sites {
-			resp, err := client.Call(ctx, site, api.Search, req)
-			if batch.err = err; err == nil {
-				batch.results = resp.Results
-			}
-			if !keepersAway(first, err) {
-				return
-			}
+	var silence error
+	for _, site := range snapshots[0].Sites {
+		req.Snapshots = nil
+		for _, i := range open {
+			req.Snapshots = append(req.Snapshots, snapshots[i].ID)
 		}
-		batch.results, batch.err = slices.Repeat([]api.Searched{{Problem: batch.err.Error()}}, len(req.Snapshots)), nil
-	}()
+		resp, err := client.Call(ctx, site, api.Search, req)
+		switch {
+		case err != nil && (ctx.Err() != nil || site == snapshots[0].Site && !errors.Is(err, client.ErrUnreachable)):
+			return nil, err
+		case err != nil:
+			silence = cmp.Or(silence, err)
+			continue
+		case len(resp.Results) < len(open): // The reply was full.
+			results, open = results[:open[len(resp.Results)]], open[:len(resp.Results)]
+		}
+		for at, i := range open {
+			results[i] = resp.Results[at]
+		}
+		if open = slices.DeleteFunc(open, func(i int) bool { return results[i].Problem == "" || !results[i].Root.IsZero() }); len(open) == 0 {
+			break
+		}
+	}
+	if silence != nil && len(open) == len(snapshots) && !r.keepersAway(snapshots[0], silence) && results[0].Problem == "" {
+		return nil, silence
+	}
+	for _, i := range open {
+		if silence != nil {
+			results[i].Problem = silence.Error()
+		}
+	}
+	return results, nil
 }
 
 // keepersAway reports whether a search has failed only because a snapshot is at other sites, which do not answer. The rest can be searched.
-func keepersAway(s *choose.Chosen, err error) bool {
-	return s.Elsewhere && errors.Is(err, client.ErrUnreachable)
+func (r *findRun) keepersAway(s *choose.Chosen, err error) bool {
+	return (s.Elsewhere || r.listedAt != nil && s.Site != r.listedAt) && errors.Is(err, client.ErrUnreachable)
 }
 
 // withTrash adds to a selection the snapshots in the site's trash that match req.
