@@ -57,10 +57,12 @@ func rewrite(change func(data []byte)) harm {
 			return err
 		}
 		change(data)
-		if err := os.WriteFile(path, data, 0o600); err != nil {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
 			return err
 		}
-		return os.Chtimes(path, info.ModTime(), info.ModTime())
+		_, err = file.Write(data)
+		return errors.Join(err, file.Close(), os.Chtimes(path, info.ModTime(), info.ModTime()))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,10 +33,16 @@ func (w *world) volumes(nodes ...*mesh.Node) (paths []string) {
 }
 
 // rot harms a volume through a link in another folder, of which no node hears.
+// The volume's node is paused meanwhile, since it would notice a file that is newer for a moment.
 func (w *world) rot(volume string, h harm) {
 	w.t.Helper()
 	link := filepath.Join(w.t.TempDir(), "link")
 	w.check(os.Link(volume, link))
+	nodes := w.Nodes()
+	n := nodes[slices.IndexFunc(nodes, func(n *mesh.Node) bool { return strings.HasPrefix(volume, n.DataDir+"/") })]
+	n.Pause()
+	defer n.Resume()
+	w.eventually("the node to stand still", n.Paused)
 	w.check(h(link))
 }
 
@@ -58,8 +65,8 @@ func TestABackupIsNotConfirmedOnSilentRotInTwoCopies(t *testing.T) {
 	}
 }
 
-// startCopied returns two sites that have a snapshot of the source.
-// rot ruins that snapshot's data on two nodes of the first site.
+// startCopied returns two sites that have two snapshots of the source.
+// rot ruins data of both on two nodes of the first site, and spares the folders' lists that the next backup builds on.
 func startCopied(t *testing.T, text []byte) (w *world, rot func()) {
 	w = start(t, 2, 3)
 	site := w.Sites[0]
@@ -73,9 +80,11 @@ func startCopied(t *testing.T, text []byte) (w *world, rot func()) {
 		w.check(err)
 		sizes[volume] = info.Size()
 	}
+	w.backup(site, "--wait-for", "all") // The first backup's lists may lie anywhere among its data. These lie beyond it.
+	w.heal(site)
 	return w, func() {
 		for volume, size := range sizes {
-			if size >= 1<<20 { // The manifest comes last, or lies in a small volume.
+			if size >= 1<<20 {
 				w.rot(volume, rewrite(func(data []byte) { clear(data[size/4 : size/2]) }))
 			}
 		}
@@ -125,7 +134,7 @@ func TestABackupOnRotInDataThatAnotherSiteHasSurvivesTheLossOfANode(t *testing.T
 	w.change(16 << 20)
 	w.backup(site)
 	w.loseGoodCopy()
-	if len(w.listed(other)) != 1 {
+	if len(w.listed(other)) != 2 {
 		t.Fatal("the other site has the new snapshot already")
 	}
 	w.eventually("the cap to be lifted", func() bool { return site.Ask(w.ctx, nil, "limit", "set", site.Name, "10Gbit") == nil })

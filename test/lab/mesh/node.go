@@ -92,6 +92,12 @@ func (n *Node) end(signal syscall.Signal) {
 // Pause freezes the node. Its connections stay open.
 func (n *Node) Pause() { n.Signal(syscall.SIGSTOP) }
 
+// Paused reports whether every thread of the node has stopped. That comes a moment after Pause.
+func (n *Node) Paused() (paused bool) {
+	n.withProcess(func(p *proc.Process) { paused = p.Stopped() })
+	return paused
+}
+
 // Resume ends a pause.
 func (n *Node) Resume() { n.Signal(syscall.SIGCONT) }
 

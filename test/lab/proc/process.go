@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -235,6 +236,15 @@ func (p Place) Succeed(ctx context.Context, cmd *exec.Cmd) (Result, error) {
 		return r, err
 	}
 	return r, r.Err()
+}
+
+// Stopped reports whether a signal has stopped all of the process's threads.
+func (p *Process) Stopped() bool {
+	threads, _ := filepath.Glob(p.procFile("task/*/status")) // The pattern is valid.
+	return len(threads) > 0 && !slices.ContainsFunc(threads, func(path string) bool {
+		status, _ := os.ReadFile(path) // A thread that has ended is gone at the next look.
+		return !strings.Contains(string(status), "State:\tT")
+	})
 }
 
 // PID returns the process's number.
