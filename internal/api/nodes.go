@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 )
@@ -83,6 +84,17 @@ type NodeLoad struct {
 	Empty bool `json:"empty"`
 	// Full names the nodes that stay and lack room for its shards.
 	Full []string `json:"full,omitempty"`
+	// Uncatalogued are the folders and files on its disks that may hold backups which the site does not know. No drain moves those.
+	Uncatalogued []string `cbor:",omitzero" json:"uncatalogued,omitempty"`
+}
+
+// Stuck says why no drain can empty the node, or returns nil.
+func (l *NodeLoad) Stuck() error {
+	if len(l.Uncatalogued) == 0 {
+		return nil
+	}
+	return rpc.Errorf(rpc.Conflict, "%s may have the only copy of backups from an earlier state of the site, which a drain does not move: %s; "+
+		"`meshvault status` says how to save those, or give them up", l.Name, strings.Join(l.Uncatalogued, ", "))
 }
 
 // RemoveRequest names the node to remove.

@@ -196,7 +196,8 @@ type PeerStatus struct {
 	// OnlyThere counts the snapshots that no other member in contact has, and that may be lost with that site.
 	// It includes Unread, the records of that site which have yet to arrive, since each may be of such a snapshot.
 	// It also includes InTrash, those that have expired and can still be undeleted. No site copies those.
-	// Each bucket with writes that the site has yet to seal counts as one.
+	// Each bucket with writes that the site has yet to seal counts as one, and so does all on its disks that no catalog knows.
+	// A copy that another site may drop, because this one is the host's only keeper, is no copy here.
 	OnlyThere int64 `json:"only_there"`
 	Unread    int64 `json:"unread_records,omitempty"`
 	InTrash   int64 `json:"only_there_in_trash,omitempty"`

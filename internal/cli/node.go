@@ -157,6 +157,8 @@ func nodeDrainCommand(a *app) *cobra.Command {
 				return err
 			case !load.Draining:
 				return a.result(load, "%s stays in service.", load.Name)
+			case load.Packs == 0 && load.Stuck() != nil:
+				return load.Stuck()
 			case !load.Empty:
 				return a.result(load, "%s is draining, with %s to move.", load.Name, text.Count(load.Packs, "pack"))
 			}
@@ -171,6 +173,9 @@ func nodeDrainCommand(a *app) *cobra.Command {
 
 // explainRemains says why a drain can't end by itself, if that is so.
 func explainRemains(a *app, load *api.NodeLoad) {
+	if err := load.Stuck(); err != nil && load.Draining && load.Packs > 0 {
+		a.messages.Printf("%v.", err)
+	}
 	if load.Draining && load.LostPacks > 0 {
 		a.messages.Printf("%s has the remains of %s, which can't be moved. To end the drain, bring back the missing disks, "+
 			"or forget the snapshots that `meshvault check` names, empty them from the trash, abort any S3 uploads from before the loss, and run gc.", load.Name, text.Count(load.LostPacks, "lost pack"))
@@ -184,11 +189,11 @@ func awaitDrained(ctx context.Context, a *app, load *api.NodeLoad) (_ *api.NodeL
 	// One full node need not stop a drain, so it is named only once nothing moves.
 	const pollsBeforeStalled = 6
 	still := 0
-	for !load.Empty {
+	for !load.Empty && (load.Packs > 0 || load.Stuck() == nil) {
 		if !wait.Sleep(ctx, 500*time.Millisecond) {
 			return nil, ctx.Err()
 		}
-		explained := load.LostPacks > 0
+		explained := load.LostPacks > 0 || load.Stuck() != nil
 		if load, err = call(ctx, a, api.WeighNode, &api.NodeName{Name: load.Name}); err != nil {
 			return nil, err
 		}

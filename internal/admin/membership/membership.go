@@ -141,8 +141,9 @@ func (s *Service) weigh(_ context.Context, req *api.NodeName) (*api.NodeLoad, er
 
 func (s *Service) load(m consensus.Member) *api.NodeLoad {
 	load := &api.NodeLoad{Name: m.Name, Draining: m.Draining, Packs: s.Repair.Needing(m.ID), LostPacks: s.Repair.RemainsOn(m.ID)}
+	load.Uncatalogued = s.Repair.Uncatalogued(m.ID)
 	// A node that is up also holds part of the index, until it has been drained.
-	load.Empty = load.Packs == 0 && (!s.Group.Up(m.ID) || s.Repair.Drained(m.ID))
+	load.Empty = load.Packs == 0 && len(load.Uncatalogued) == 0 && (!s.Group.Up(m.ID) || s.Repair.Drained(m.ID))
 	return load
 }
 
@@ -153,6 +154,8 @@ func (s *Service) remove(ctx context.Context, req *api.RemoveRequest) error {
 		health := s.Repair.Health(ctx)
 		switch load := s.load(m); {
 		case load.Empty, len(s.Group.Members()) <= fullRedundancy: // The group refuses that, with or without Force.
+		case load.Stuck() != nil && (!req.Force || s.Group.Up(m.ID)): // Nothing can be saved from a dead node.
+			return load.Stuck()
 		case !req.Force:
 			return rpc.Errorf(rpc.Conflict, "%s is not empty (it has shards of %d packs); first run: meshvault node drain %[1]s --wait, "+
 				"or pass --force to have the others rebuild what it holds", m.Name, load.Packs)

@@ -25,6 +25,8 @@ func (e *Expiry) Holdbacks(r kv.Reader) []api.Holdback {
 
 // Shortfall counts the snapshots that this site lacks.
 type Shortfall struct {
+	// Unknown means that the site is half way through a rebuild, and can count nothing.
+	Unknown bool
 	// LostHere are those of the Lost that are pending, and so not elsewhere.
 	LostHere int64
 	// Lost are the unexpired ones that no member has the whole of. Damaged counts, by site, those of them that may come back there.
@@ -69,8 +71,8 @@ func (h Holdings) OnlyAt(site string, counted catalog.Counted) (n int64) {
 
 // Shortfall counts by the catalog's tallies.
 func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
-	counts := Shortfall{Damaged: map[string]int64{}}
-	if rebuild.Halfway(r) { // Any snapshot may have been freed since.
+	counts := Shortfall{Damaged: map[string]int64{}, Unknown: rebuild.Halfway(r)}
+	if counts.Unknown { // Any snapshot may have been freed since.
 		return counts
 	}
 	for t := range e.config.Catalog.Tallies.Unlisted(r) {

@@ -38,7 +38,6 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		if counted, err = e.survey(ctx, resp); err != nil {
 			return nil, err
 		}
-		resp.Incomplete = cmp.Or(e.unexplained(ctx, counted), resp.Incomplete)
 		if e.config.Stranded != nil {
 			resp.Snapshots = e.config.Stranded(ctx)
 		}
@@ -165,11 +164,14 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Co
 			}
 		}
 	})
-	var unheard []string
+	var unheard, answered []string
 	for i, site := range others {
 		last, unread := ahead[site]
 		if heard[i] == gossip.Silent && unread && time.Since(last) < lapseTime {
 			heard[i] = gossip.Partly
+		}
+		if heard[i] > gossip.Partly {
+			answered = append(answered, site)
 		}
 		switch {
 		case retired[site] && heard[i] == gossip.Partly:
@@ -183,6 +185,7 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Co
 	if len(unheard) > 0 {
 		resp.Incomplete = fmt.Sprintf("site %s could not get the newest records of %s", c.Site, strings.Join(unheard, ", "))
 	}
+	resp.Incomplete = cmp.Or(e.unexplained(ctx, answered), resp.Incomplete)
 	return gossip.Confirmed(others, heard), nil
 }
 

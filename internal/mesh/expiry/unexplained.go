@@ -8,7 +8,6 @@ import (
 
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 var askUnexplained = rpc.Method[rpc.Empty, string]{Path: "/expiry/unexplained", Allow: rpc.MeshNodes, MaxBytes: 64 << 10}
@@ -24,27 +23,32 @@ func (e *Expiry) unexplainedHere(ctx context.Context) string {
 	return e.config.Unexplained(ctx)
 }
 
-// unexplained says which shards hold backups that no catalog knows, at this site
-// or one of those that have just answered. It returns "" if all say that they have none.
-func (e *Expiry) unexplained(ctx context.Context, answered catalog.Counted) string {
+// OnlyOnDisks asks some sites, which may include this one, what their disks have that no catalog knows.
+// The answer is "" only for a site that has said that there is nothing.
+func (e *Expiry) OnlyOnDisks(ctx context.Context, sites []string) []string {
+	said := make([]string, len(sites))
+	var calls sync.WaitGroup
+	for i, site := range sites {
+		calls.Go(func() { said[i] = e.askUnexplained(ctx, site) })
+	}
+	calls.Wait()
+	return said
+}
+
+func (e *Expiry) askUnexplained(ctx context.Context, site string) string {
+	if site == e.config.Catalog.Site {
+		return e.unexplainedHere(ctx)
+	}
+	said, err := gossip.Ask(ctx, e.config.Gossip, site, askUnexplained, &rpc.Empty{})
+	if err != nil {
+		return fmt.Sprintf("site %s did not say what its disks hold: %v", site, err)
+	}
+	return *said
+}
+
+// unexplained is the first of the answers to OnlyOnDisks, from this site and those that have just answered.
+func (e *Expiry) unexplained(ctx context.Context, answered []string) string {
 	ctx, cancel := context.WithTimeout(ctx, levelTime)
 	defer cancel()
-	others := e.others()
-	said := make([]string, len(others))
-	var calls sync.WaitGroup
-	for i, site := range others {
-		if !answered[site] {
-			continue
-		}
-		calls.Go(func() {
-			if shards, err := gossip.Ask(ctx, e.config.Gossip, site, askUnexplained, &rpc.Empty{}); err == nil {
-				said[i] = *shards
-			} else {
-				said[i] = fmt.Sprintf("site %s did not say what its disks hold: %v", site, err)
-			}
-		})
-	}
-	here := e.unexplainedHere(ctx)
-	calls.Wait()
-	return cmp.Or(here, cmp.Or(said...))
+	return cmp.Or(e.OnlyOnDisks(ctx, append([]string{e.config.Catalog.Site}, answered...))...)
 }

@@ -35,6 +35,8 @@ type Contact struct {
 	Has record.Vector
 	// Unsealed counts its buckets that then had writes of which no record told.
 	Unsealed int `cbor:",omitzero"`
+	// Uncatalogued means that its disks then had folders or files that its catalog did not account for.
+	Uncatalogued bool `cbor:",omitzero"`
 	// Problem is why the site is out of contact, or why records are being refused.
 	Problem string
 	// LastLed is when a node that had a leader last answered. Leaderless means

@@ -47,6 +47,8 @@ type Config struct {
 	Readable func() bool
 	// Unsealed, if set, counts the site's buckets that have confirmed writes of which no record tells yet.
 	Unsealed func(kv.Reader) int
+	// Uncatalogued, if set, reports whether the site's disks have folders or files that its catalog does not account for.
+	Uncatalogued func() bool
 	// Settle, if set, returns once the site's disks have a position of its log, or have refused it.
 	Settle func(context.Context, consensus.Position) error
 }

@@ -43,6 +43,8 @@ type Reply struct {
 	Unsealed int `cbor:"11,keyasint,omitzero"`
 	// Ran is the running time of the receiver's site, in seconds.
 	Ran uint32 `cbor:"12,keyasint,omitzero"`
+	// Uncatalogued is Config.Uncatalogued at the receiver.
+	Uncatalogued bool `cbor:"20,keyasint,omitzero"`
 }
 
 const (

@@ -338,7 +338,7 @@ func (p *peer) heard(done result) {
 			p.config.Log.Error("catalog records refused", "peer", p.name, "problem", done.reply.Problem)
 		}
 		c.LastHeard, c.RTT, c.Ahead, c.Problem = now, p.rtt, ahead, done.reply.Problem
-		c.Has, c.Unsealed, c.level = has, done.reply.Unsealed, level
+		c.Has, c.Unsealed, c.Uncatalogued, c.level = has, done.reply.Unsealed, done.reply.Uncatalogued, level
 		if !done.reply.NoLeader {
 			c.LastLed = now
 		}

@@ -44,6 +44,7 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 	}
 	_, led := g.config.Group.Leader()
 	reply.Now, reply.NoLeader, reply.Unreadable = clock.Now().Unix(), !led, !g.Readable()
+	reply.Uncatalogued = g.config.Uncatalogued != nil && g.config.Uncatalogued()
 	g.config.Group.Look(func(r kv.Reader) {
 		Answer(r, request, reply)
 		reply.Unsealed, reply.Ran = g.Unsealed(r), uint32(g.config.Catalog.Trash.Elapsed(r)/time.Second)

@@ -116,6 +116,7 @@ func Open(cfg Config) (*Parts, error) {
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
 		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained, Readable: chunks.Health.Readable,
 		Unsealed: func(r kv.Reader) int { return len(journal.Unsealed(r)) }, Settle: chunks.Copies.SettleForRead,
+		Uncatalogued: func() bool { return chunks.Copies.Roster.View().AnyUncatalogued() },
 	})
 	p.Upgrade = upgrade.Service{Group: group, Catalog: cat, Log: log}
 	if cfg.CanRefetch != nil {
@@ -141,7 +142,7 @@ func Open(cfg Config) (*Parts, error) {
 		cfg.LockClock = lockclock.System
 	}
 	clock := &lockclock.Clock{Source: cfg.LockClock}
-	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Clock: clock, Trash: cfg.Trash, Unexplained: p.unexplainedNow, Stranded: p.stranded, Log: log})
+	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Clock: clock, Trash: cfg.Trash, Unexplained: p.OnlyOnDisks, Stranded: p.stranded, Log: log})
 	p.Buckets = buckets.New(buckets.Config{
 		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Log: log,
 		Clock: clock, Meter: p.Meter, Sealer: cfg.Credentials.Sealer(),

@@ -149,10 +149,7 @@ func (o *oldCatalogs) gather(ctx context.Context) (all stranded) {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
 	for _, n := range o.Roster.View().Where(hasEarlierFolders) {
-		found, err := strandedMethod.Call(ctx, o.Client, n.Addr, &rpc.Empty{})
-		if err != nil {
-			found = &stranded{Unknown: err.Error()}
-		}
+		found := o.ask(ctx, n)
 		all.Buckets = append(all.Buckets, found.Buckets...)
 		if all.Snapshots = append(all.Snapshots, found.Snapshots...); found.Unknown != "" {
 			all.Unknown = n.Name + " can't tell which backups its folders from before the site's rebuild hold: " + found.Unknown
@@ -165,6 +162,17 @@ func (o *oldCatalogs) gather(ctx context.Context) (all stranded) {
 	return all
 }
 
+func (o *oldCatalogs) ask(ctx context.Context, n *roster.Node) *stranded {
+	if !n.Up {
+		return &stranded{Unknown: "it is down"}
+	}
+	found, err := strandedMethod.Call(ctx, o.Client, n.Addr, &rpc.Empty{})
+	if err != nil {
+		return &stranded{Unknown: err.Error()}
+	}
+	return found
+}
+
 func hasEarlierFolders(n *roster.Node) bool {
-	return n.Up && slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return len(d.Earlier) > 0 })
+	return slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return len(d.Earlier) > 0 })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/statecopy"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -27,9 +28,15 @@ func (p *Parts) Unexplained(ctx context.Context) string {
 	return cmp.Or(p.unexplained(p.Repair.RecentHealth()), p.describe(p.old.gather(ctx)))
 }
 
-func (p *Parts) unexplainedNow(ctx context.Context) string {
-	folders, found := p.unexplained(p.Repair.Health(ctx)), p.old.gather(ctx)
-	return cmp.Or(folders, p.describe(found), found.Unknown)
+// OnlyOnDisks says what the site's disks have, or may have, that no catalog knows. It returns "" only if it can tell that
+// there is nothing. Each check on which an operator may wipe or stop a site goes by it.
+func (p *Parts) OnlyOnDisks(ctx context.Context) string {
+	health := p.Repair.Health(ctx)
+	found, ahead := p.old.gather(ctx), statecopy.DescribeAhead(p.old.Roster.View().Nodes)
+	if ahead != "" {
+		ahead = "at site " + p.mesh.Site + ", " + ahead
+	}
+	return cmp.Or(p.unexplained(health), p.describe(found), ahead, found.Unknown)
 }
 
 func (p *Parts) stranded(ctx context.Context) []api.Brief { return p.old.gather(ctx).Snapshots }

@@ -41,7 +41,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 		if err := group.CatchUp(ctx); err != nil {
 			return err
 		}
-		readable := links.Readable()
+		readable, onDisks := links.Readable(), askDisks(ctx, group, cat.Site, trash, contacts)
 		group.Look(func(r kv.Reader) {
 			s.Sites = cat.Mesh.Addresses(r)
 			counts, short := cat.Snapshots.Counts(r), trash.Shortfall(r)
@@ -60,20 +60,23 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 				s.Problem("%s in the trash must be fetched again from other sites", text.Count(short.Refetched, "snapshot"))
 			}
 			s.Holdbacks = trash.Holdbacks(r)
-			describeStanding(s, cat.Mesh, r, contacts, links.Unsealed(r))
-			describePeers(s, contacts, r, short)
+			describeStanding(s, cat.Mesh, r, contacts, links.Unsealed(r) > 0 || onDisks[cat.Site] != "")
+			risks := atRisk{short: short, counted: gossip.CountedOn(contacts), onDisks: onDisks}
+			risks.passing = cat.Surplus.PassingTo(r, risks.counted)
 			if !readable { // Any of its own copies may be lost.
-				for i := range s.Peers {
-					s.Peers[i].OnlyThere += counts.Visible + counts.Trashed
-				}
+				risks.doubted += counts.Visible + counts.Trashed
 			}
+			if short.Unknown {
+				risks.doubted += max(counts.Pending+counts.Elsewhere, 1)
+			}
+			describePeers(s, contacts, r, risks)
 		})
 		return nil
 	}
 }
 
-// describeStanding says whether the site is a whole member of the mesh.
-func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contacts []gossip.Contact, unsealed int) {
+// describeStanding says whether the site is a whole member of the mesh. unrecorded means that it may have data of which no record tells.
+func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contacts []gossip.Contact, unrecorded bool) {
 	progress, unsynced := rebuild.StatusOf(mesh, r), mesh.Unsynced(r)
 	s.Rebuilding = progress.Stage != rebuild.Whole
 	mayYetAnswer := func(site string) bool {
@@ -82,7 +85,7 @@ func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contact
 	}
 	inContact := slices.ContainsFunc(contacts, func(c gossip.Contact) bool { return c.Up })
 	switch {
-	case ledger.Superseded(r) && (unsealed > 0 || machines.StillNeeded(r)):
+	case ledger.Superseded(r) && (unrecorded || machines.StillNeeded(r)):
 		s.Problem("%v; keep them running, since they may have snapshots that no other site has copied", mesh.MaySpeak(r))
 	case ledger.Superseded(r):
 		s.Problem("%v; other sites have all their snapshots, so stop them for good, or run `meshvault kit rebuild-site` with their addresses to go back to them", mesh.MaySpeak(r))
@@ -112,8 +115,8 @@ func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contact
 	}
 }
 
-func describePeers(s *api.SiteStatus, contacts []gossip.Contact, r kv.Reader, short expiry.Shortfall) {
-	retired, counted := members.Retired(r), gossip.CountedOn(contacts)
+func describePeers(s *api.SiteStatus, contacts []gossip.Contact, r kv.Reader, risks atRisk) {
+	retired := members.Retired(r)
 	for _, c := range contacts {
 		if retired[c.Site] {
 			if !c.Up {
@@ -122,12 +125,15 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, r kv.Reader, sh
 			s.Warn("site %s is retired, but running", c.Site)
 		}
 		c = c.Serving()
-		unread, inTrash := int64(ledger.Short(r, c.Ahead)), short.TrashElsewhere.OnlyAt(c.Site, counted)
-		s.Peers = append(s.Peers, api.PeerStatus{
+		peer := api.PeerStatus{
 			Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
 			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem,
-			OnlyThere: short.Elsewhere.OnlyAt(c.Site, counted) + inTrash + unread + int64(c.Unsealed), Unread: unread, InTrash: inTrash,
-		})
+		}
+		risks.count(&peer, r, c)
+		s.Peers = append(s.Peers, peer)
+		if said := risks.onDisks[c.Site]; said != "" {
+			s.Warn("%s", said)
+		}
 		if !c.Up {
 			s.Warn("site %s is out of contact", c.Site)
 		}

@@ -13,6 +13,14 @@ func (r *Repair) Drained(id uint64) bool {
 	return slices.ContainsFunc(r.RecentHealth().Nodes, func(n NodeHealth) bool { return n.ID == id && n.Drained })
 }
 
+// Uncatalogued is as in roster.Node.
+func (r *Repair) Uncatalogued(id uint64) []string {
+	if n := r.store.Roster.View().Node(id); n != nil {
+		return n.Uncatalogued()
+	}
+	return nil
+}
+
 // Needing counts the packs that have a good shard on a node, or lack one that may be
 // there: on a disk that is away, or that the node has yet to read. The remains of
 // a lost pack count too, since nothing can move them, and a disk that returns may make them whole.

@@ -223,7 +223,7 @@ func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 	report := n.Report
 	h.Nodes = append(h.Nodes, NodeHealth{
 		ID: n.ID, Name: n.Name, Rack: n.Rack, Up: n.Up, Counted: n.Counts(0),
-		Draining: n.Draining, Drained: n.Draining && empty && (!n.Up || report.Held.Empty()),
+		Draining: n.Draining, Drained: n.Draining && empty && len(n.Uncatalogued()) == 0 && (!n.Up || report.Held.Empty()),
 		UsedBytes: report.Space.Used, FreeBytes: report.Space.Free, Failure: report.Space.Failure, Disks: report.Disks, Folder: report.Space.Folder,
 		Full:          store.Crowded(n),
 		IndexLag:      last - min(report.Indexed, last),

@@ -20,7 +20,6 @@ func Problems(v *roster.View) (problems []string) {
 		problems = append(problems, "too few disks take the shards of new data from flash, so no backup or change is confirmed; "+
 			"free some space on the disks, bring them back, or add others")
 	}
-	var files []string
 	for _, n := range up {
 		if isStuck(n) {
 			problems = append(problems, fmt.Sprintf("%s can't move %s of shards from flash to its disks; they go to other nodes' disks if those have room",
@@ -30,15 +29,27 @@ func Problems(v *roster.View) (problems []string) {
 			problems = append(problems, fmt.Sprintf("%s has yet to move %s of shards from its data folder to its disks, and they would be lost with that folder; add a disk if they have too little room",
 				n.Name, text.Bytes(n.Report.LeftBehind)))
 		}
+	}
+	if ahead := DescribeAhead(up); ahead != "" {
+		problems = append(problems, ahead)
+	}
+	return problems
+}
+
+// DescribeAhead names the nodes' copies that have changes which the site lacks, and says what to do. It returns "" if there are none.
+func DescribeAhead(nodes []*roster.Node) string {
+	var files []string
+	for _, n := range nodes {
 		for _, path := range n.Report.CopiesAhead {
 			files = append(files, path+" on "+n.Name)
 		}
 	}
-	if len(files) > 0 {
-		problems = append(problems, "some copies of the catalog have changes that the site lacks, so confirmed backups, holds, locks or revocations may be lost: "+strings.Join(files, ", ")+
-			"; to get the backups, stop the nodes and read all their disks with `meshvault snapshots --from`; repeat the other changes, and then run: meshvault disk accept-loss")
+	if len(files) == 0 {
+		return ""
 	}
-	return problems
+	return "some copies of the catalog have changes that the site lacks, so confirmed backups, holds, locks or revocations may be lost: " +
+		strings.Join(files, ", ") + "; to get the backups, stop the nodes and read all their disks with `meshvault snapshots --from`; " +
+		"repeat the other changes, and then run: meshvault disk accept-loss"
 }
 
 func refusesCopy(n *roster.Node) bool {

@@ -190,3 +190,34 @@ func (sp *Surplus) Drop(tx kv.Tx, h *Handover) int {
 	sp.snapshots.freed.Add(uint64(len(ids)))
 	return len(ids)
 }
+
+// mostPassing bounds the snapshots that PassingTo counts for one site, and so its time.
+const mostPassing = 10_000
+
+// PassingTo counts, by site, the snapshots that will soon be only there: the site is their host's only keeper, and their other
+// copies may be dropped on its word. It leaves out those that only that site has already, by the sites that count.
+// The count is a lower bound. It is zero only if there are none, or if one of the site's snapshots was left out.
+func (sp *Surplus) PassingTo(r kv.Reader, counted Counted) map[string]int64 {
+	if !Ruled(r) {
+		return nil
+	}
+	passing, placed := map[string]int64{}, members.RecordedPlacement(r)
+	for name := range sp.snapshots.Datasets(r, DatasetName{}) {
+		share := placed.Of(name.Host)
+		if len(share.Rules) == 0 || len(share.Keepers) != 1 || !share.Enough() || share.Keeps(sp.Site) {
+			continue
+		}
+		keeper := share.Keepers[0]
+		for e := range sp.snapshots.Dataset(r, name.Host, name.Dataset) {
+			if e.Expired() || len(e.Sites) == 0 {
+				continue
+			}
+			onlyThere := !e.Listed() && slices.Contains(e.Holders, keeper) && !counted.AnyBesides(keeper, e.Sites)
+			if onlyThere || passing[keeper] == mostPassing {
+				break
+			}
+			passing[keeper]++
+		}
+	}
+	return passing
+}

@@ -1,0 +1,23 @@
+package roster
+
+import (
+	"maps"
+	"slices"
+)
+
+// Uncatalogued returns the paths on a node's disks that may hold confirmed data of which the site's catalog knows nothing: the folders
+// of earlier lineages, and the copies of the state that are ahead. No repair moves those, so whatever calls a node or a site
+// safe to wipe must ask. For a node that is down it goes by the last report.
+func (n *Node) Uncatalogued() []string {
+	paths := slices.Clone(n.Report.CopiesAhead)
+	for _, d := range n.Report.Disks {
+		paths = slices.AppendSeq(paths, maps.Values(d.Earlier))
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+// AnyUncatalogued reports whether some node has such a path.
+func (v *View) AnyUncatalogued() bool {
+	return slices.ContainsFunc(v.Nodes, func(n *Node) bool { return len(n.Uncatalogued()) > 0 })
+}
