@@ -4,7 +4,7 @@
 
 **A wrong guess.** Earlier traces showed the commit's look for rot reading data, and that was taken for the cause. With times on the traces, that look is the one of the test's *first* backup, before any rot is planted. In the one traced failure that logged the second commit's decision, it rightly read nothing, and the rot had been found 0.8 s earlier.
 
-**Causes.** A build that logged the callers of every read and review failed 8 of about 260 runs, with twenty at once on three cores. No failure had a read by the second commit's look. Both causes are in how the test plants its rot.
+**Causes.** A build that logged the callers of every read and review failed 8 of about 260 runs, with twenty at once on three cores. None was due to the second commit's look. Both causes are in how the test plants its rot.
 
 | Runs | Cause |
 |---|---|
