@@ -16,7 +16,7 @@ func (s *Service) changeDisk(ctx context.Context, req *api.DiskRequest) (*rpc.Em
 		}
 		return &m, s.Repair.ChangeDisk(ctx, m.ID, req.Path, req.Remove, req.Next...)
 	})(ctx, req)
-	if err != nil || req.Remove || len(req.Next) > 0 || m.Reads() < 6 { // Release 0.5 can't say when its shards have moved.
+	if err != nil || req.Remove || len(req.Next) > 0 {
 		return nil, err
 	}
 	return nil, s.Repair.AwaitDisks(ctx, m.ID) // The move may take hours, so it has no part in current's time limit.

@@ -4,13 +4,9 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
-	"github.com/meshvault/meshvault/internal/site/consensus"
-	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
@@ -57,27 +53,10 @@ func (k *Keeper) checkFirstDisks(path string, next []string) error {
 	if !k.Shards.Registry.WouldBeFirstDisk(path) {
 		return nil
 	}
-	if old := k.oldNodes(); old != "" {
-		return rpc.Errorf(rpc.Conflict, "upgrade %s before you give a node its first disk: release 0.5 does not wait for the node's shards to move there", old)
-	}
 	if err := k.Shards.Registry.CheckFirstDisks(append([]string{path}, next...)); err != nil {
 		return rpc.Errorf(rpc.Conflict, "%w", err)
 	}
 	return nil
-}
-
-// oldNodes lists the members that run release 0.5, or last did.
-func (k *Keeper) oldNodes() string {
-	var names []string
-	k.Group.Look(func(r kv.Reader) {
-		for _, m := range consensus.MembersOf(r) {
-			if m.Reads() < 6 {
-				names = append(names, m.Name)
-			}
-		}
-	})
-	slices.Sort(names)
-	return strings.Join(names, ", ")
 }
 
 // LeftBehind says of each shard whether it has yet to move from the node's data folder to its disks.
