@@ -25,6 +25,8 @@ type nodes struct {
 	// key is the seal's.
 	key   record.Key
 	owner string
+	// frees says that deleted objects keep their room until the seal is stored.
+	frees bool
 	// pinned keeps collection from what has been stored.
 	pinned *content.Held
 
@@ -71,8 +73,11 @@ func (n *nodes) Flush(ctx context.Context) error {
 	blocks = n.store.Replicator.Offer(ctx, n.owner, n.key, blocks, n.like)
 	n.waiting, n.like, n.size = nil, map[chunk.Name][]chunk.Name{}, 0
 	err := chunks.Writer.Write(ctx, blocks)
-	if rpc.CodeOf(err) == rpc.Full { // A delete frees nothing until it is sealed.
-		err = chunks.Writer.WriteReserved(ctx, blocks)
+	switch {
+	case rpc.CodeOf(err) != rpc.Full:
+		return err
+	case n.frees: // A delete frees nothing until it is sealed.
+		return chunks.Writer.WriteFreeing(ctx, blocks)
 	}
-	return err
+	return chunks.Writer.WriteReserved(ctx, blocks)
 }

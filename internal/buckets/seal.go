@@ -42,6 +42,7 @@ func (s *Store) seal(ctx context.Context, id bucket.ID, replaceLost bool) error 
 	}
 	nodes := s.newNodes(ctx, id)
 	defer nodes.close()
+	nodes.frees = slices.ContainsFunc(writes, func(w tree.Write) bool { return w.Remove != nil && w.Add == nil || w.RemoveBucket })
 	next, err := tree.Apply(ctx, nodes, h.State, writes, nodes.Emit)
 	if err != nil {
 		return err
@@ -51,6 +52,7 @@ func (s *Store) seal(ctx context.Context, id bucket.ID, replaceLost bool) error 
 
 // commit takes a step to a new seal of next.State.
 func (s *Store) commit(ctx context.Context, nodes *nodes, step journal.Step, next Next) error {
+	nodes.frees = nodes.frees || next.SameWrites // That only lets go of deleted objects.
 	state, proof, err := s.prove(ctx, nodes, step, *next.State, cmp.Or(next.Like, step.From))
 	if err != nil {
 		return err

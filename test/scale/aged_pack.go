@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/host/upload"
 	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/domain"
 	"github.com/meshvault/meshvault/internal/site/index"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -75,7 +76,7 @@ func (n *stoppedNode) partitions() []partition.Set {
 	for _, member := range n.members {
 		holders = append(holders, partition.Node{Name: member.Name, Place: member.Place()})
 	}
-	return partition.Assign(holders)
+	return partition.Assign(holders, domain.Outlasts(len(holders))+1)
 }
 
 func (p *plan) machineOf(member consensus.Member) int { return slices.Index(p.Addresses, member.Addr) }

@@ -116,7 +116,11 @@ func (s *Service) admit(ctx context.Context, req *api.AdmitRequest) (*api.AdmitR
 }
 
 func (s *Service) drain(ctx context.Context, req *api.DrainRequest) (*api.NodeLoad, error) {
-	if _, err := s.member(req.Name); err != nil {
+	m, err := s.member(req.Name)
+	if err == nil && !req.Undo {
+		err = s.Repair.CheckDrain(ctx, m.ID)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := s.Group.DrainLeaving(ctx, req.Name, !req.Undo, fullRedundancy); err != nil {
@@ -131,8 +135,9 @@ func (s *Service) weigh(_ context.Context, req *api.NodeName) (*api.NodeLoad, er
 		return nil, err
 	}
 	load := s.load(m)
+	waits := s.Repair.DrainWaits()
 	for _, n := range s.Repair.RecentHealth().Nodes {
-		if n.Full && load.Draining && load.Packs > load.LostPacks {
+		if (n.Full || waits && !n.Draining) && load.Draining && load.Packs > load.LostPacks {
 			load.Full = append(load.Full, n.Name)
 		}
 	}

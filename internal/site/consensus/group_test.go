@@ -138,7 +138,7 @@ func roles(s *consensustest.Site) (leader, b, c int) {
 
 func TestEverySizeOfSiteCommitsFromEveryNode(t *testing.T) {
 	t.Parallel()
-	for nodes, voters := range map[int]int{1: 1, 2: 2, 3: 3, 4: 3, 7: 5} {
+	for nodes, voters := range map[int]int{1: 1, 2: 2, 3: 3, 4: 3, 6: 5, 7: 7} {
 		virtual.Run(t, fmt.Sprint(nodes), func(t *testing.T) {
 			s := start(t, nodes)
 			for _, n := range s.Nodes {

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/domain"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -135,15 +136,20 @@ func (r membership) staying() int {
 	return len(slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool { return m.Draining }))
 }
 
-// wantedVoters is how many members should vote. Both nodes of a site of two do,
-// so that no commit rests on one disk. From nine nodes many packs outlast three of
-// them, and so must the majority.
-func (r membership) wantedVoters() int {
-	if len(r.Members) >= 9 {
-		return 7
+// Outlasts is domain.Outlasts for the voters and the index of a site with those members. While one runs release 0.6, which
+// outlasts three nodes only from nine, all go by its rule: nodes that disagreed would undo each other's changes.
+func Outlasts(nodes int, members []Member) int {
+	if nodes < 9 && checkReaders(members, 7) != nil {
+		return pack.Spares
 	}
-	if len(r.Members) >= 5 {
-		return 5
+	return domain.Outlasts(nodes)
+}
+
+// wantedVoters is how many members should vote. Both nodes of a site of two do,
+// so that no commit rests on one disk.
+func (r membership) wantedVoters() int {
+	if voters := 2*Outlasts(len(r.Members), r.Members) + 1; len(r.Members) >= voters {
+		return voters
 	}
 	return min(len(r.Members), 3)
 }

@@ -30,21 +30,22 @@ func boot(s *consensustest.Site, nodes ...int) {
 	}
 }
 
-// outgrow adds four nodes to a site of three, and leaves all stopped, and the four able to restart it alone.
+// outgrow adds six nodes to a site of three, and leaves all stopped, and the six able to restart it alone.
 func outgrow(t *testing.T, s *consensustest.Site) (added []int) {
 	t.Helper()
-	added = []int{s.Add(), s.Add(), s.Add(), s.Add()}
+	added = []int{s.Add(), s.Add(), s.Add(), s.Add(), s.Add(), s.Add()}
 	for i := range 2 {
 		s.Kill(i)
 		s.Eventually("its vote to move", func() bool {
 			voters := votersOf(s.Leader())
-			return len(voters) == 5 && !slices.Contains(voters, s.Nodes[i].Name)
+			return len(voters) == 7 && !slices.Contains(voters, s.Nodes[i].Name)
 		})
 	}
-	s.Kill(2, 3, 4, 5, 6)
-	s.Restart(2, 3, 4, 5, 6)
+	voters := append([]int{2}, added...)
+	s.Kill(voters...)
+	s.Restart(voters...)
 	writeDurably(t, s, "grown")
-	s.Kill(2, 3, 4, 5, 6)
+	s.Kill(voters...)
 	return added
 }
 
@@ -80,7 +81,7 @@ func testAnEmptyNodeOfARebuiltSiteDoesNotJoinTheOldMachines(t *testing.T) {
 
 	s.Restart(old...)
 	s.Boot(0)
-	expectBlocked(s, 0, "a rebuild lies between this node and site-4, site-5, site-6, site-7")
+	expectBlocked(s, 0, "a rebuild lies between this node and site-4, site-5, site-6, site-7, site-8, site-9")
 	boot(s, 1, 2)
 	s.Eventually("it to join the rebuilt site", func() bool { return s.Nodes[0].Group.Lineage() == life })
 

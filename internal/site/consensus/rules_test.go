@@ -353,3 +353,16 @@ func TestADemotedMemberCountsInAColdStartOnlyWhileNoLeaderCanHaveHadFewerVoters(
 		}
 	}
 }
+
+func TestASiteOfEightGetsSevenVotersOnceNoNodeRunsRelease06(t *testing.T) {
+	members, _ := site(8)
+	for i := range members.Members {
+		if got := members.wantedVoters(); got != 5 {
+			t.Fatalf("with %d nodes upgraded, %d should vote", i, got)
+		}
+		members.Members[i].Latest = 7
+	}
+	if got := members.wantedVoters(); got != 7 {
+		t.Errorf("with all nodes upgraded, %d should vote", got)
+	}
+}

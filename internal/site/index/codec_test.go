@@ -17,7 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/index/partition"
 )
 
-var everything = partition.Assign([]partition.Node{{Name: "only"}})[0]
+var everything = partition.Assign([]partition.Node{{Name: "only"}}, 1)[0]
 
 // entriesOf returns the entries of a made-up pack, which depend only on its number.
 func entriesOf(number uint64, count int) []pack.Entry {

@@ -156,9 +156,13 @@ func (x *Index) updatesOf(ctx context.Context, packs []*packtable.Pack, want par
 
 // assignment remembers the partitions of each node for one list of nodes.
 type assignment struct {
-	nodes []partition.Node
-	sets  []partition.Set
+	nodes    []partition.Node
+	replicas int
+	sets     []partition.Set
 }
+
+// replicasOn returns how many of so many nodes hold each partition, so that lookups outlast what packs do.
+func replicasOn(nodes int, v *roster.View) int { return v.Outlasts(nodes) + 1 }
 
 // holdersOf returns the nodes that should hold the index. One that is down keeps its
 // share for a while, unless so many are that a partition may be on its last node.
@@ -175,7 +179,7 @@ func holdersOf(v *roster.View) []*roster.Node {
 		}
 	}
 	// A node that sees no majority is more likely the one that is away.
-	if len(staying)-len(present) >= partition.Replicas(len(staying))-1 && votes > 0 {
+	if len(staying)-len(present) >= replicasOn(len(staying), v)-1 && votes > 0 {
 		return present
 	}
 	return staying
@@ -193,8 +197,8 @@ func (x *Index) reassign(a *assignment) error {
 	for i, n := range nodes {
 		holders[i] = partition.Node{Name: n.Name, Place: n.Place()}
 	}
-	if !slices.Equal(holders, a.nodes) {
-		a.nodes, a.sets = holders, partition.Assign(holders)
+	if replicas := replicasOn(len(holders), v); !slices.Equal(holders, a.nodes) || replicas != a.replicas {
+		*a = assignment{holders, replicas, partition.Assign(holders, replicas)}
 	}
 	var own, awaited partition.Set
 	for i, n := range nodes {

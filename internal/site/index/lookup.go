@@ -98,7 +98,7 @@ func (x *Index) persist(ctx context.Context, names []chunk.Name, far reach, enou
 // are down for longer than the others need to take it on, since only their return can complete it.
 func patience(v *roster.View) time.Duration {
 	down := v.Where(func(n *roster.Node) bool { return !n.Up && time.Since(n.Since) > briefAbsence+catchUpFor })
-	if len(down) >= partition.Replicas(len(v.Nodes)) {
+	if len(down) >= replicasOn(len(v.Nodes), v) {
 		return catchUpFor
 	}
 	return persistFor

@@ -105,6 +105,8 @@ type Config struct {
 	OrphanAge time.Duration
 	// Settle returns once the copies of the table on the site's disks have reached a position.
 	Settle func(context.Context, consensus.Position) error
+	// Lend is statecopy.Copies.Lend.
+	Lend func(ctx context.Context, bytes int64, put func(dir string) error) error
 	// KeepStrays reports whether strays may be the data of backups that the site has lost and not given up.
 	KeepStrays func() bool
 	Log        *slog.Logger
@@ -187,14 +189,21 @@ func (k *Keeper) Report(r *roster.Report) {
 	r.Strays, r.Shelved = k.hasStrays()
 }
 
-func (k *Keeper) put(_ context.Context, req *PutRequest) (*rpc.Empty, error) {
+func (k *Keeper) put(ctx context.Context, req *PutRequest) (*rpc.Empty, error) {
 	if len(req.Attachment) > 0 {
 		k.Attachment(req.Attachment)
 	}
 	if s := k.standing.Load(); s == nil || s.node != req.Node {
 		return nil, rpc.Errorf(rpc.Unavailable, "node %s is starting", k.Group.Self().Name)
 	}
-	if err := k.Shards.Put(req.Name, req.Label, req.Bytes(), req.Handling); errors.Is(err, shard.ErrFull) {
+	data := req.Bytes()
+	err := k.Shards.Put(req.Name, req.Label, data, req.Handling)
+	if req.Frees && errors.Is(err, shard.ErrFull) {
+		err = k.Lend(ctx, shard.FileSize(uint32(len(data))), func(dir string) error {
+			return k.Shards.PutBeside(dir, req.Name, req.Label, data, req.Handling)
+		})
+	}
+	if errors.Is(err, shard.ErrFull) {
 		return nil, rpc.Errorf(rpc.Full, "node %s: %w", k.Group.Self().Name, err)
 	} else if err != nil {
 		return nil, err

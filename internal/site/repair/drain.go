@@ -3,8 +3,10 @@ package repair
 import (
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
@@ -30,7 +32,7 @@ func (r *Repair) Needing(id uint64) (packs uint64) {
 		var spareless, others []packtable.Group
 		for _, g := range packtable.Groups(table) {
 			switch {
-			case slices.Contains(g.Shape.Holders, id):
+			case slices.Contains(g.Shape.Holders, id) && !isRebuilt(v, id, g.Shape):
 				packs += g.Packs
 			case v.ShapeSpares(g.Shape) < 1:
 				spareless = append(spareless, g)
@@ -47,6 +49,12 @@ func (r *Repair) Needing(id uint64) (packs uint64) {
 		packs += uint64(len(slices.CompactFunc(append(vital, useful...), func(a, b shard.Name) bool { return a.Pack == b.Pack })))
 	})
 	return packs + r.RemainsOn(id)
+}
+
+// isRebuilt reports whether a node is Gone, and packs of a shape have two spares without it. They get a third back once it is removed.
+func isRebuilt(v *roster.View, id uint64, shape packtable.Shape) bool {
+	n := v.Node(id)
+	return n != nil && n.Gone && v.ShapeSpares(shape) >= pack.Spares
 }
 
 // RemainsOn counts the lost packs of which a node has a good shard.

@@ -2,9 +2,11 @@ package repair_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -65,4 +67,17 @@ func TestANodeIsNotDrainedWhileItHasTheRemainsOfALostPack(t *testing.T) {
 			t.Errorf("%d packs need the node that has the last shard of one", packs)
 		}
 	})
+}
+
+func TestADrainThatWouldFillTheSiteIsRefused(t *testing.T) {
+	for packs, fits := range map[int]bool{8: true, 30: false} {
+		virtual.Run(t, fmt.Sprint(packs), func(t *testing.T) {
+			s := start(t, options{nodes: 4, configure: func(_ *consensustest.Node, cfg *store.Config) { cfg.Capacity = 10 << 20 }})
+			s.fill(1, packs)
+			s.awaitHealth()
+			if err := s.repair(0).CheckDrain(t.Context(), s.Nodes[1].Group.Self().ID); (err == nil) != fits {
+				t.Errorf("the check gave %v", err)
+			}
+		})
+	}
 }

@@ -191,6 +191,9 @@ func (s *assessment) health(summary packtable.Summary) Health {
 		h.countPacks(h.BunchedPacks, state)
 	}
 	h.countPacks(h.ShortPacks, "down to two spares")
+	if s.drainWaits() {
+		h.Problems = append(h.Problems, "a drain waits, since "+s.noRoomToDrain()+"; or end it with `meshvault node drain --undo`")
+	}
 	for _, n := range s.Nodes {
 		h.addNode(n, s.load[n.ID] == 0, summary.Last)
 	}

@@ -83,6 +83,8 @@ type assessment struct {
 	yields bool
 	// affordable is affordableSpares, which is worked out when a plan needs it.
 	affordable func() int
+	// drainLacks is the same for roomLackedByDrain.
+	drainLacks func() uint64
 	// halt says why no pack may be given up, unless it is empty. accepted says that an operator has lifted that.
 	halt     string
 	accepted bool
@@ -90,7 +92,7 @@ type assessment struct {
 
 func newAssessment(v *roster.View, groups []packtable.Group) *assessment {
 	s := &assessment{View: v, groups: groups, load: map[uint64]uint64{}, blip: blip, yields: hostsWait(v)}
-	s.affordable = sync.OnceValue(s.affordableSpares)
+	s.affordable, s.drainLacks = sync.OnceValue(s.affordableSpares), sync.OnceValue(s.roomLackedByDrain)
 	for _, g := range groups {
 		for _, id := range g.Shape.Holders {
 			s.load[id] += g.Bytes / uint64(g.Shape.Data)
@@ -126,6 +128,7 @@ func (s *assessment) members(shape packtable.Shape) []uint64 {
 // that have two spares and outlast any rack or machine get no layout that doesn't.
 func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	p, ok := s.propose(shape, size)
+	ok = ok && !s.waitsForRoom(shape)
 	if ok && p.urgency >= leaving && s.wellSpread(shape.Data, s.holders(shape, (*roster.Node).Stays)) {
 		ok = s.wellSpread(p.data, p.kept, p.targets...)
 	}

@@ -139,10 +139,10 @@ func testARestartCostsOnlyTheShardsThatTheNodeMissed(t *testing.T) {
 	chunks := s.fill(1, 10)
 	s.awaitHealth()
 	s.Kill(6)
-	s.await("the node to be missed", func(h repair.Health) bool { return !h.Healthy && h.Spares == 1 })
-	degraded := s.repair(0).RecentHealth().DegradedPacks
+	s.await("the node to be missed", func(h repair.Health) bool { return !h.Nodes[6].Up })
+	before := s.files()
 	time.Sleep(4 * time.Second) // longer than a blip
-	if s.repair(0).RecentHealth().DegradedPacks < degraded {
+	if !slices.Equal(s.files(), before) {
 		t.Error("packs were rebuilt for a node that was only restarting")
 	}
 	s.Kill(5)

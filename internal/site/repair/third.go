@@ -57,13 +57,20 @@ func (s *assessment) addThird(p plan, shape packtable.Shape, size uint32, room s
 	return p, len(p.kept)+len(p.targets) == p.width() && s.leavesRoom(p, size)
 }
 
+// deadAfter is how long packs with two spares wait for the node that has their third.
+const deadAfter = day
+
+// leaves reports whether a node is to hold no shards in the end.
+func leaves(n *roster.Node) bool { return n.Draining || n.Gone && time.Since(n.Since) > deadAfter }
+
 // closeGap is for packs with three parity shards that no node is left to fill up. It codes them anew
 // with fewer shards, or else a gap among the data shards would have to be reconstructed by each read.
-// They have two spares, so a node that is merely away is waited for.
+// They have two spares, and that rewrites all that the site has, so a node that may merely be away is waited for.
 func (s *assessment) closeGap(p plan, shape packtable.Shape, size uint32) (plan, bool) {
 	room := stripe.RoomFor(&s.emptiestFirst, size, false)
-	leavers := s.holders(shape, func(n *roster.Node) bool { return n == nil || n.Draining })
-	if slices.ContainsFunc(s.Nodes, (*roster.Node).Expected) || len(room.Now) < shape.Data+pack.Spares || len(leavers) == 0 && !s.complete() {
+	left := len(s.holders(shape, func(n *roster.Node) bool { return n == nil || leaves(n) })) > 0 ||
+		len(shape.Holders) < shape.Width() && slices.ContainsFunc(s.Nodes, leaves) // The bad shard may be that node's.
+	if slices.ContainsFunc(s.Nodes, (*roster.Node).Expected) || len(room.Now) < shape.Data+pack.Spares || !left && !s.complete() {
 		return p, false
 	}
 	if p.allowance = freeRoom; s.givesThird(room) {

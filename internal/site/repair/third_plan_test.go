@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
@@ -59,6 +60,19 @@ func TestANodeWithAFullDataFolderGetsAShardThatNoOtherCanTake(t *testing.T) {
 		_, nodes, err := new(stripe.Stripes).Place(roster.NewView(0, p.nodes), packSize, false, nil)
 		if len(nodes) != c.shards || slices.Contains(nodes, nil) || (err == nil) != (c.shards > 0) {
 			t.Errorf("%+v: the nodes are %v, with %v", c, nodes, err)
+		}
+	}
+}
+
+func TestPacksWaitADayForTheNodeThatHasTheirThirdSpare(t *testing.T) {
+	for down, recoded := range map[time.Duration]bool{time.Hour: false, 25 * time.Hour: true} {
+		p := filled(8, nodeSize/2, 5, 8)
+		g := p.groups[""]
+		g.Shape.Third = true
+		p.groups[""] = g
+		p.nodes[0].Up, p.nodes[0].Gone, p.nodes[0].Since = false, true, time.Now().Add(-down)
+		if work := p.assess().backlogs(); len(work) > 0 != recoded || recoded && len(work[0].targets) != 7 {
+			t.Errorf("after %v the work is %+v", down, work)
 		}
 	}
 }

@@ -27,3 +27,13 @@ func (l lastRoom) at(stored uint64, nodes int) shard.Space {
 	space.Free, space.Reserve = max(space.Free-owed, 0), max(space.Reserve-owed, 0)
 	return space
 }
+
+// WithReserves returns the picture in which every node has at least so many bytes of reserve.
+func (v *View) WithReserves(bytes int64) *View {
+	nodes := make([]*Node, len(v.Nodes))
+	for i, n := range v.Nodes {
+		nodes[i] = new(*n)
+		nodes[i].Report.Space.Reserve = max(n.Report.Space.Reserve, bytes)
+	}
+	return NewView(v.Self, nodes)
+}

@@ -145,8 +145,9 @@ type View struct {
 	// Self is this node's ID.
 	Self uint64
 	// Layout says which nodes may fail together.
-	Layout domain.Layout
-	byID   map[uint64]*Node
+	Layout  domain.Layout
+	byID    map[uint64]*Node
+	members []consensus.Member
 }
 
 // NewView returns the picture that node self has of nodes.
@@ -156,9 +157,12 @@ func NewView(self uint64, nodes []*Node) *View {
 	for i, n := range nodes {
 		v.byID[n.ID], members[i] = n, n.Member
 	}
-	v.Layout = consensus.LayoutOf(members)
+	v.Layout, v.members = consensus.LayoutOf(members), members
 	return v
 }
+
+// Outlasts is consensus.Outlasts for the site's members.
+func (v *View) Outlasts(nodes int) int { return consensus.Outlasts(nodes, v.members) }
 
 // Node returns the member with the given ID, or nil if there is none any more.
 func (v *View) Node(id uint64) *Node { return v.byID[id] }

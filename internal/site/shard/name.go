@@ -67,6 +67,9 @@ type Handling struct {
 	Metadata uint32
 	// Reserve lets it use the disks' reserve.
 	Reserve bool
+	// Frees lets it borrow from the reserve of the node's copy of the site's state, if the disks have no other room.
+	// It is for what must be stored before deletes can free any.
+	Frees bool `cbor:",omitempty"`
 	// StandIn keeps it out of the last of the free room, which is for backups.
 	StandIn bool
 	// Cold keeps it out of the kernel's cache.

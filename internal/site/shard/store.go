@@ -198,9 +198,7 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 	if space := s.space(rooms); !space.Fits(size, how.Reserve) || how.StandIn && !space.FitsBesideKept(size) {
 		return fmt.Errorf("%w: %s", ErrFull, cmp.Or(space.Failure, "it is full"))
 	}
-	r, sums := newRecord(header{name: n, label: label, metadata: cmp.Or(how.Metadata, label.Trailer), size: size}, data)
-	n.sumPages(sums, data)
-	r.cold = how.Cold || how.Background
+	r := recordFor(n, label, data, how)
 	s.lastPut.Store(time.Now().UnixNano())
 	if !how.Background && s.flash.takes(FileSize(size)) && s.putOnFlash(r) == nil {
 		return nil
@@ -214,6 +212,31 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 		delete(rooms, d)
 	}
 	return fmt.Errorf("%w: %w", ErrFull, err)
+}
+
+func recordFor(n Name, label Label, data []byte, how Handling) *record {
+	r, sums := newRecord(header{name: n, label: label, metadata: cmp.Or(how.Metadata, label.Trailer), size: uint32(len(data))}, data)
+	n.sumPages(sums, data)
+	r.cold = how.Cold || how.Background
+	return r
+}
+
+// PutBeside stores a shard for which Put has found no room, on the disk of one of the StateHomes. The caller has made room there.
+func (s *Store) PutBeside(home string, n Name, label Label, data []byte, how Handling) error {
+	d := s.Registry.diskOf(home)
+	if _, works := s.disks.rooms()[d]; !works || s.cfg.Capacity > 0 && s.Space().Used+FileSize(uint32(len(data))) > s.cfg.Capacity {
+		return ErrFull
+	}
+	_, err, _ := s.puts.Do(n.String(), func() (any, error) {
+		if found, err := s.volumes.locations.find(n); err != nil || found != nil {
+			return nil, err
+		}
+		return nil, d.put(recordFor(n, label, data, how), how)
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return nil
 }
 
 func (d *disk) put(r *record, how Handling) error {

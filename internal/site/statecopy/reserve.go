@@ -2,9 +2,11 @@ package statecopy
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/statefile"
 )
 
@@ -61,6 +63,33 @@ func (c *Copies) RoomForDeletes() *int64 {
 	return new(room + o.Shards.Registry.UnusedAt(dir) - o.Shards.Registry.StateReserve(dir)/operatorsShare)
 }
 
+// Lend has put store so many bytes on the disk of a folder, in room that it takes from the copy's reserve. It leaves
+// half of the operator's share, with which what the deletes have freed can still be forgotten and collected.
+func (c *Copies) Lend(ctx context.Context, bytes int64, put func(dir string) error) error {
+	o := c.own
+	select {
+	case o.writing <- struct{}{}:
+		defer func() { <-o.writing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	o.mu.Lock()
+	f := o.present
+	o.mu.Unlock()
+	if room := c.RoomForDeletes(); f == nil || room == nil || *room+o.Shards.Registry.StateReserve(f.dir)/operatorsShare/2 < bytes {
+		return shard.ErrFull
+	}
+	reserved := f.Room()
+	defer func() {
+		o.reserve(f, min(reserved, f.Room()+o.Shards.Registry.UnusedAt(f.dir)))
+		o.topUp(f, 0)
+	}()
+	if err := f.Release(o.turnAt(f)); err != nil {
+		return fmt.Errorf("%w: %w", shard.ErrFull, err)
+	}
+	return put(f.dir)
+}
+
 // topUp renews a file's reserve once an eighth of that for changes has gone. freed is what earlier files have just given
 // up on its disk. Beyond that it takes only free room, so that collection keeps its own. Nobody else may be using the file.
 func (o *ownCopy) topUp(f *file, freed int64) {
@@ -73,9 +102,12 @@ func (o *ownCopy) topUp(f *file, freed int64) {
 	f.room, f.nextBase = f.Room(), f.NextBase()
 }
 
+func (o *ownCopy) turnAt(f *file) statefile.Turn {
+	return func(_ bool, work func() error) error { return o.Shards.Registry.InTurn(o.life, f.dir, work) }
+}
+
 func (o *ownCopy) reserve(f *file, room int64) {
-	turn := func(_ bool, work func() error) error { return o.Shards.Registry.InTurn(o.life, f.dir, work) }
-	if err := f.Reserve(room, turn); err != nil { // Some file systems can't allocate ahead. A full disk then refuses deletes too.
+	if err := f.Reserve(room, o.turnAt(f)); err != nil { // Some file systems can't allocate ahead. A full disk then refuses deletes too.
 		o.Log.Debug("can't reserve room for the copy of the site's state", "error", err)
 	}
 }

@@ -46,6 +46,13 @@ func (w *Writer) Reserve(room int64, turn Turn) (err error) {
 	return err
 }
 
+// Release frees the file's reserve, until the next Reserve.
+func (w *Writer) Release(turn Turn) error {
+	fs, path := w.fs, w.Path()
+	w.allocated = 0
+	return turn(false, func() error { return ReleaseReserve(fs, path) })
+}
+
 // SpaceIn returns what the files in a folder take, with their reserves.
 func SpaceIn(fs vfs.FS, dir string) (space int64) {
 	names, _ := fs.List(dir) // Most disks have no such folder.

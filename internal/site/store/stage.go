@@ -102,9 +102,9 @@ type batch struct {
 	parts []*part
 	load
 	from cpu.Origin
-	// reserve lets the pack use the disks' reserve.
-	reserve bool
-	expiry  *time.Timer
+	// handling says which room the pack may use.
+	handling shard.Handling
+	expiry   *time.Timer
 }
 
 // openKey has a run's blocks and its patches apart, since they never share a pack.
@@ -220,7 +220,12 @@ func (w *Writer) Write(ctx context.Context, blocks []block.Block) error {
 // WriteReserved is Write for what a full site must still be able to store, in
 // order to be collected or repaired. It may use the disks' reserve.
 func (w *Writer) WriteReserved(ctx context.Context, blocks []block.Block) error {
-	return w.write(ctx, blocks, batch{from: cpu.Remote, reserve: true})
+	return w.write(ctx, blocks, batch{from: cpu.Remote, handling: shard.Handling{Reserve: true}})
+}
+
+// WriteFreeing is WriteReserved for what must be stored before deletes can free any room. It works even if other files have filled the disks.
+func (w *Writer) WriteFreeing(ctx context.Context, blocks []block.Block) error {
+	return w.write(ctx, blocks, batch{from: cpu.Remote, handling: shard.Handling{Reserve: true, Frees: true}})
 }
 
 func (w *Writer) write(ctx context.Context, blocks []block.Block, how batch) error {

@@ -152,7 +152,8 @@ func Open(cfg Config) (*Store, error) {
 	})
 	s.Keeper = keeper.New(keeper.Config{
 		Group: cfg.Group, Mux: cfg.Mux, Shards: shards, Attachment: s.Index.Accept, FS: cfg.FS, Dir: cfg.Dir,
-		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Settle: s.Copies.MayDelete, KeepStrays: s.Copies.AnyAhead, Log: cfg.Log,
+		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Settle: s.Copies.MayDelete, Lend: s.Copies.Lend, KeepStrays: s.Copies.AnyAhead,
+		Log: cfg.Log,
 	})
 	s.assemble(cfg)
 	opened.Store(true)

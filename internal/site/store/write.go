@@ -36,14 +36,14 @@ const (
 // dispatch starts as many packs as it may. The caller holds the writer's lock.
 func (w *Writer) dispatch() {
 	for w.inFlight < miniature.PacksInFlight(maxPacks) && w.life.Err() == nil {
-		parts, size, reserve := w.nextPack()
+		parts, size, how := w.nextPack()
 		if parts == nil {
 			return
 		}
 		w.inFlight++
 		w.inFlightSize += size
 		w.work.Go(func() {
-			err := w.writePack(w.life, layOut(parts), shard.Handling{Reserve: reserve})
+			err := w.writePack(w.life, layOut(parts), how)
 			for _, p := range parts {
 				w.finish(p, err)
 			}
@@ -57,9 +57,12 @@ func (w *Writer) dispatch() {
 }
 
 // nextPack takes the first ready batch that may start, with the later ones that fit beside it.
-func (w *Writer) nextPack() (parts []*part, size int, reserve bool) {
-	type kind struct{ patches, reserve bool }
-	kindOf := func(b *batch) kind { return kind{b.patches > 0, b.reserve} }
+func (w *Writer) nextPack() (parts []*part, size int, _ shard.Handling) {
+	type kind struct {
+		patches bool
+		shard.Handling
+	}
+	kindOf := func(b *batch) kind { return kind{b.patches > 0, b.handling} }
 	tried := map[kind]bool{}
 	for _, first := range w.ready {
 		if tried[kindOf(first)] || first.from == cpu.Remote && w.inFlightSize > remoteInFlight {
@@ -86,10 +89,10 @@ func (w *Writer) nextPack() (parts []*part, size int, reserve bool) {
 				slices.SortStableFunc(b.parts, func(p, q *part) int { return cmp.Compare(p.position, q.position) })
 				parts = append(parts, b.parts...)
 			}
-			return parts, total.size, first.reserve
+			return parts, total.size, first.handling
 		}
 	}
-	return nil, 0, false
+	return nil, 0, shard.Handling{}
 }
 
 // layOut puts manifest nodes last. With the trailer they are then one short
@@ -161,6 +164,9 @@ func (w *Writer) tryPack(ctx context.Context, v *roster.View, blocks []pack.Bloc
 		if blocks, dependencies, err = w.keepSupported(ctx, blocks, how); err != nil || len(blocks) == 0 {
 			return err
 		}
+	}
+	if how.Frees { // Only the nodes can tell what they can borrow.
+		v = v.WithReserves(PackSize)
 	}
 	code, nodes, err := w.stripes.Place(v, uint32(pack.SealedSize(blocks)), how.Reserve, refused)
 	if err != nil {

@@ -11,21 +11,14 @@ import (
 
 // A site's room is what it can place with two spares, and so that it outlasts a rack or a machine. See journal/room.md.
 
-const (
-	// Up to allNodes, a pack with two parity shards uses all of a site's nodes.
-	allNodes = 6
-	// thirdBelow is the fullness from which a site runs low on room, and so gives no pack a third parity shard.
-	thirdBelow = 0.8
-)
+// thirdBelow is the fullness from which a site runs low on room, and so gives no pack a third parity shard.
+const thirdBelow = 0.8
 
 // DataShards returns the number of data shards that suits a site of this many
 // nodes: three copies on three, 4+2 on six, and beyond that a width that leaves
 // one node for a third parity shard, or else free for repairs.
 func DataShards(nodes int) int {
-	if nodes <= allNodes {
-		return max(nodes-pack.Spares, 1)
-	}
-	return min(nodes-pack.Spares-1, pack.MaxData)
+	return min(max(nodes-domain.Outlasts(nodes), 1), pack.MaxData)
 }
 
 // Room is the nodes that could hold a pack.
@@ -111,7 +104,7 @@ func (r Room) Ideal(nodes, most int) int { return min(DataShards(nodes), max(r.w
 
 // Third reports whether a new pack gets a third parity shard. With that it keeps a spare while
 // two nodes are down, so that no commit has to wait for its repair. See journal/third-parity.md.
-func (r Room) Third() bool { return r.Soon() > allNodes && r.Fullness < thirdBelow }
+func (r Room) Third() bool { return domain.Outlasts(r.Soon()) > pack.Spares && r.Fullness < thirdBelow }
 
 // Data returns the number of data shards for a pack that is worth at most
 // most. With nodes away, the pack keeps the site's width as long as it gets one

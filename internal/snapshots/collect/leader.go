@@ -53,6 +53,7 @@ func (c *Collector) lead(ctx context.Context) {
 		}
 	})
 	loops.Go(func() { c.fetchManifests(ctx, t.manifests) })
+	loops.Go(func() { c.abandonRemainsForever(ctx) })
 	look := make(chan struct{}, 1)
 	loops.Go(func() {
 		for c.Group.Rest(ctx, tick) {

@@ -3,6 +3,7 @@ package collect
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -12,7 +13,38 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
+	"github.com/meshvault/meshvault/internal/wait"
 )
+
+// The leader looks at the remains every remainsEvery, and rests for remainsRest times as long as a look took.
+const remainsEvery, remainsRest = 5 * time.Second, 20
+
+// abandonRemainsForever spares a node that is leaving the wait for a collection, which may be a day away. Nothing can move remains.
+func (c *Collector) abandonRemainsForever(ctx context.Context) {
+	for rest := remainsEvery; c.Group.Rest(ctx, rest); {
+		began := time.Now()
+		if c.remainsHoldANode() && c.mayFree() == nil {
+			if err := c.abandonRemains(ctx); err != nil && ctx.Err() == nil {
+				c.Log.Warn("can't give up the remains of lost packs yet", "error", err)
+			}
+		}
+		rest = max(remainsEvery, wait.Times(remainsRest, began, time.Hour))
+	}
+}
+
+// remainsHoldANode reports whether a node that is draining or gone has part of a lost pack.
+func (c *Collector) remainsHoldANode() (held bool) {
+	v := c.Store.Roster.View()
+	leaves := func(s packtable.Shard) bool { return !s.Bad && v.Node(s.Node) != nil && !v.Node(s.Node).Stays() }
+	c.Group.Look(func(r kv.Reader) {
+		for p := range packtable.Remains(r) {
+			if held = slices.ContainsFunc(p.Shards, leaves); held {
+				return
+			}
+		}
+	})
+	return held
+}
 
 // abandonRemains has the remains of lost packs deleted, if nothing lacks their chunks. The audit says so
 // of snapshots, but does not cover Config.Unsealed. What comes later than this look has passed the gate without them.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -50,4 +51,20 @@ func TestACollectionThatWaitsForAnotherSitesDisksSaysSo(t *testing.T) {
 	if o.explain(&report, func(string) bool { return true }); !strings.Contains(report.Problem, "away at [a]") {
 		t.Error(report.Problem)
 	}
+}
+
+func TestADrainWaitsForNoCollectionToGiveUpNeedlessRemains(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := startSite(t, options{nodes: 4})
+		garbage := fresh(20)
+		s.write(garbage)
+		s.ruin(garbage[0].Name)
+		holder := slices.IndexFunc(s.Nodes, func(n *consensustest.Node) bool { return s.leader().Repair.RemainsOn(n.Group.Self().ID) > 0 })
+		leaver, before := s.Nodes[holder].Group.Self(), s.leader().Collector.Last()
+		meshtest.Must(t, s.leader().Group.Drain(t.Context(), leaver.Name, true))
+		s.Eventually("the drain", func() bool { return s.leader().Repair.Drained(leaver.ID) })
+		if last := s.leader().Collector.Last(); last != nil && (before == nil || !last.Time.Equal(before.Time)) {
+			t.Error("a collection has run, so the test shows nothing")
+		}
+	})
 }

@@ -18,15 +18,6 @@ const (
 	width = 10
 )
 
-// Replicas returns how many of a site's nodes hold each partition, so that lookups outlast
-// what packs do. Every pack outlasts two nodes, and from nine nodes many outlast three.
-func Replicas(nodes int) int {
-	if nodes >= 9 {
-		return 4
-	}
-	return 3
-}
-
 // Of returns the partition of a name: its first bits.
 func Of(name *chunk.Name) int { return int(binary.BigEndian.Uint16(name[:]) >> (16 - width)) }
 
@@ -76,9 +67,9 @@ type Node struct {
 	Place domain.Place
 }
 
-// Assign gives each partition to some of the nodes by rendezvous hashing, so that a
+// Assign gives each partition to so many of the nodes by rendezvous hashing, so that a
 // change of one node moves only that node's share. They are in different racks if they can be.
-func Assign(nodes []Node) []Set {
+func Assign(nodes []Node, replicas int) []Set {
 	seeds, order := make([]uint64, len(nodes)), make([]int, len(nodes))
 	for i, n := range nodes {
 		sum := chunk.Sum([]byte(n.Name))
@@ -87,7 +78,7 @@ func Assign(nodes []Node) []Set {
 	sets := make([]Set, len(nodes))
 	for p := range Count {
 		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(score(seeds[a], p), score(seeds[b], p)) })
-		for _, i := range domain.Spread(order, Replicas(len(nodes)), func(i int) domain.Place { return nodes[i].Place }) {
+		for _, i := range domain.Spread(order, replicas, func(i int) domain.Place { return nodes[i].Place }) {
 			sets[i].Add(p)
 		}
 	}
