@@ -92,6 +92,12 @@ func TestADrainSaysThatItWaitsForRoom(t *testing.T) {
 	leaving, others := site.Nodes[0], site.Nodes[1:]
 	w.fill(others...)
 	w.awaitStatus(site, "three full nodes", func(s *api.SiteStatus) bool { return len(s.Warnings) >= len(others) })
+	w.refused(site, "more room", "node", "drain", leaving.Name)
+	leaving.Stop() // The drain of a node that is down is never refused.
+	w.awaitProblem(site, leaving.Name+" is down")
+	w.check(site.Command(nil, "node", "drain", leaving.Name).Run())
+	w.check(leaving.Start())
+	w.awaitProblem(site, "a drain waits")
 
 	said, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
 	w.check(err)
