@@ -251,6 +251,8 @@ type CommitRequest struct {
 	// Config and Patterns, unless empty, become its record.NoteConfig and record.NotePatterns.
 	Config   string `cbor:"Config?,omitzero"`
 	Patterns string `cbor:"Patterns?,omitzero"`
+	// Gaps, unless empty, becomes its record.NoteGaps.
+	Gaps string `cbor:"Gaps?,omitzero"`
 	// Machine is the computer that runs the backup, or zero. It and Outlived become the snapshot's.
 	Machine  record.Machine `cbor:"Machine?,omitzero"`
 	Outlived []record.Job   `cbor:"Outlived?,omitzero"`

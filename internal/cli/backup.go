@@ -17,6 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/cli/jobs"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -186,7 +187,8 @@ func (a *app) concludeBackup(ctx context.Context, result *savedBackup, flags *ba
 	}
 	if summary.Omitted > 0 {
 		// A partial snapshot needs attention even when the wait ran out, which mends itself.
-		return exit.With(exit.Partial, errors.Join(fmt.Errorf("the snapshot is partial: %s could not be read", text.Count(summary.Omitted, "item")), outcome))
+		partial := errors.New("the snapshot is partial: " + record.WhyPartial(summary.Omitted, result.Gaps()))
+		return exit.With(exit.Partial, errors.Join(partial, outcome))
 	}
 	return outcome
 }

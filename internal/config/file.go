@@ -29,14 +29,24 @@ func ReadText(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
+	content, err := io.ReadAll(io.LimitReader(f, MaxStoredBytes+1))
 	if err != nil {
 		return nil, err
 	}
-	if len(text) > maxFileBytes {
+	text := asUTF8(content)
+	if len(content) > MaxStoredBytes || len(text) > maxFileBytes {
 		return nil, fmt.Errorf("%s is larger than 1 MiB, so it is not a configuration file", path)
 	}
 	return text, nil
+}
+
+// asUTF8 decodes a text that begins with a byte order mark.
+func asUTF8(content []byte) []byte {
+	if len(content) == 0 || content[0] < 0xef { // No mark begins so, and a copy is saved.
+		return content
+	}
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), content) // It replaces what it can't read.
+	return text
 }
 
 // ReadTOML fills v from a file. It refuses keys that v doesn't have, since a

@@ -3,6 +3,7 @@ package ingest
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -39,10 +40,11 @@ func checkLabels(req *api.CommitRequest) error {
 }
 
 // hostNotes are the annotations that a host may set.
-var hostNotes = []string{record.NoteCheckpoint, record.NoteUnlisted, record.NoteConfig, record.NotePatterns, record.NoteAbridged}
+var hostNotes = []string{record.NoteCheckpoint, record.NoteUnlisted, record.NoteConfig, record.NotePatterns, record.NoteAbridged, record.NoteGaps}
 
 func annotationsOf(req *api.CommitRequest) map[string]string {
 	notes := map[string]string{record.NoteConfig: req.Config, record.NotePatterns: req.Patterns}
+	notes[record.NoteGaps] = record.KnownGaps(strings.Fields(req.Gaps)...)
 	maps.DeleteFunc(notes, func(_, value string) bool { return value == "" })
 	maps.Copy(notes, req.Annotations)
 	return notes

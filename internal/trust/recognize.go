@@ -3,30 +3,67 @@ package trust
 import (
 	"bytes"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/pem"
+	"regexp"
 	"slices"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"strconv"
+	"strings"
 )
 
-// LeastCredential is fewer bytes than a key and a certificate take.
-const LeastCredential = 500
-
-// HoldsCredential reports whether a file has a private key beside a certificate of any mesh,
-// as a profile, a token, a node's credentials and a root key do, also if Windows has saved it.
-func HoldsCredential(text []byte) bool {
-	if bytes.HasPrefix(text, []byte{0xff, 0xfe}) || bytes.HasPrefix(text, []byte{0xfe, 0xff}) {
-		text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // It replaces what it can't read.
+// IsCredential reports whether a text is the credentials of a host, an operator, a node or a recovery kit, and nothing else.
+func IsCredential(text []byte) bool {
+	var rest []byte
+	for rest = bytes.TrimSpace(text); bytes.HasPrefix(rest, []byte("-----BEGIN ")); {
+		block, after := pem.Decode(rest)
+		if block == nil {
+			return false
+		}
+		rest = bytes.TrimSpace(after)
 	}
-	if !bytes.Contains(text, []byte("-----BEGIN "+keyBlock)) {
+	if len(rest) > 0 || !QuotesCredential(text) {
 		return false
 	}
-	text = bytes.ReplaceAll(text, []byte(`\n`), []byte("\n")) // as in a TOML string of one line
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		if cert, err := x509.ParseCertificate(block.Bytes); err == nil && slices.Contains(cert.Subject.Organization, certificateFormat) {
+	_, notHolder := Parse(text)
+	_, notNode := ParseNode(text)
+	_, notKit := ParseKit(text)
+	return notHolder == nil || notNode == nil || notKit == nil
+}
+
+// QuotesCredential reports whether a text has a private key beside a certificate of any mesh.
+// They may be indented, commented out, or escaped as in JSON, TOML or XML.
+func QuotesCredential(text []byte) bool {
+	if !bytes.Contains(text, []byte("BEGIN "+keyBlock)) {
+		return false
+	}
+	for _, part := range bytes.Split(text, []byte("BEGIN "+certBlock))[1:] {
+		body, _, _ := bytes.Cut(part, []byte("END "+certBlock))
+		der, err := base64.RawStdEncoding.DecodeString(base64Of(body))
+		if err != nil {
+			continue
+		}
+		if cert, err := x509.ParseCertificate(der); err == nil && slices.Contains(cert.Subject.Organization, certificateFormat) {
 			return true
 		}
 	}
 	return false
+}
+
+var (
+	// escape has a group for a character's number in hex, and one for it in decimal.
+	escape    = regexp.MustCompile(`\\+[nrt]|(?:\\+u00|&#x)([[:xdigit:]]{1,2});?|&#(\d{1,3});`)
+	notBase64 = regexp.MustCompile(`[^A-Za-z0-9+/]+`)
+)
+
+// base64Of undoes the escapes in the body of a PEM block, and keeps only the digits of base64.
+func base64Of(body []byte) string {
+	plain := escape.ReplaceAllStringFunc(string(body), func(found string) string {
+		groups, base := escape.FindStringSubmatch(found), 16
+		if strings.HasPrefix(found, "&#") && groups[1] == "" {
+			base = 10
+		}
+		char, _ := strconv.ParseUint(groups[1]+groups[2], base, 8) // White space has no number, and is dropped as zero.
+		return string(rune(char))
+	})
+	return notBase64.ReplaceAllString(plain, "")
 }

@@ -11,13 +11,13 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/observe/failures"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/text"
 )
 
 // A page of runs ends with the host at which it has pageRuns saved ones, or with its pageHosts-th host.
@@ -134,7 +134,7 @@ func (s *Service) saved(r kv.Reader, q *inquiry, now time.Time) (runs []api.Run)
 					run.Started = run.Ended
 				}
 				if snapshot.Omitted > 0 {
-					run.State, run.Message = api.RunPartial, text.Count(snapshot.Omitted, "item")+" could not be read"
+					run.State, run.Message = api.RunPartial, record.WhyPartial(snapshot.Omitted, snapshot.Annotations[record.NoteGaps])
 				}
 				runs = append(runs, run)
 			}

@@ -58,6 +58,11 @@ func (t *task) carryVersion(at *target, v version, inBase *manifest.Entry) (carr
 	if t.excludesOld(at.cursor, old) || !keepsKit && !at.place.isNamed() && t.isOldKit(nodes, v.dir, old) {
 		return false, false
 	}
+	if at.withheld {
+		if had, err := t.hadCredential(nodes, old); had || err != nil {
+			return false, !had
+		}
+	}
 	size, err := t.trim(nodes, emit, old, at.cursor, keepsKit)
 	if err == nil && v.from != nil && !t.DryRun {
 		err = t.sendAgain(v, inBase, made)

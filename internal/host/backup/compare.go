@@ -64,10 +64,11 @@ func (d *digest) flush() uint64 {
 type digestedFile struct {
 	*scan.File
 	digest *digest
+	held   heldHead
 }
 
 func (f digestedFile) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(p, offset)
+	n, err := f.held.readAt(f.File, p, offset)
 	if f.digest != nil {
 		f.digest.add(p[:n], offset)
 	}

@@ -118,6 +118,13 @@ func (t *task) readThrough(at *target, file *scan.File, opened time.Time, cached
 	r.content, at.out.Flags = t.newContent(at), file.Flags()
 	tracking := file.TrackEdits(&at.info)
 	source := digestedFile{File: file}
+	if t.Central {
+		buffer := headBuffers.Get().(*headBuffer)
+		defer headBuffers.Put(buffer)
+		if source.held, err = hold(file, at.info.Size, buffer); err != nil {
+			return r, err
+		}
+	}
 	if cached || t.mayHideEdits(at, tracking, opened) {
 		source.digest = newDigest()
 	}

@@ -93,18 +93,29 @@ func (p *pass) isOldKit(nodes chunk.Source, dir, e *manifest.Entry) bool {
 	if key == nil || key.Name != path.Base(kit.RootFile) || key.Type != manifest.File || key.Size > maxRootKey {
 		return false
 	}
-	var names []chunk.Name
-	for span, err := range manifest.Extents(p.ctx, nodes, key, 0, key.Size) {
-		if err != nil {
-			return false
-		}
-		names = append(names, span.Name)
-	}
-	parts, err := nodes.Get(p.ctx, names)
+	content, err := p.savedContent(nodes, key)
 	if err == nil {
-		_, err = trust.ParseKit(slices.Concat(parts...))
+		_, err = trust.ParseKit(content)
 	}
 	return err == nil
+}
+
+// savedContent fetches the bytes of a small file, without its holes.
+func (p *pass) savedContent(nodes chunk.Source, e *manifest.Entry) ([]byte, error) {
+	var names []chunk.Name
+	for span, err := range manifest.Extents(p.ctx, nodes, e, 0, e.Size) {
+		if err != nil {
+			return nil, err
+		}
+		if !span.Name.IsZero() {
+			names = append(names, span.Name)
+		}
+	}
+	parts, err := nodes.Get(p.ctx, names)
+	if err == nil && slices.ContainsFunc(parts, func(part []byte) bool { return part == nil }) {
+		return nil, errLostAtSite
+	}
+	return slices.Concat(parts...), err
 }
 
 // isOldNamedKit is isNamedKit for the base's version of a source.

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -154,6 +155,8 @@ type Counts struct {
 	BusyFolders []string
 
 	baseFiles uint64
+	// gaps has each record.Gap that was met.
+	gaps sync.Map
 }
 
 // continueFrom takes over the work that another pass has counted.

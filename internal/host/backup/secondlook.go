@@ -332,7 +332,7 @@ func (f *folder) isArrival(name string) bool {
 		return false
 	}
 	excluded, err := f.lookAtListed(at)
-	if gone(err) || err == nil && (excluded || f.leavesOut(at) || f.isUnnamedKit(at) || f.isWithheld(at)) {
+	if gone(err) || err == nil && (excluded || f.leavesOut(at) || f.isUnnamedKit(at) || f.wasLeftOut(&at.info)) {
 		f.partial.Store(true) // One that has gone may have been renamed once more.
 		return false
 	}

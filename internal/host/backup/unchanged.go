@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/scan"
 )
@@ -19,6 +20,9 @@ func (p *pass) stamp(at *target, e *manifest.Entry) uint64 {
 	sum := at.info.Version() ^ uint64(e.Flags)<<16
 	if !p.TrustTimes {
 		sum ^= p.fileSystems.Edition(at.dir, at.name, &at.info)
+	}
+	if p.Central && at.info.Size <= config.MaxStoredBytes {
+		sum ^= checkedStamp
 	}
 	for _, x := range e.Xattrs {
 		sum ^= xxhash.Sum64String(x.Name + "\x00" + x.Value)
