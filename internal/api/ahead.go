@@ -12,7 +12,7 @@ const AheadBytes = 4 << 20
 // Ahead returns in one round trip the manifest nodes that a reader would
 // otherwise ask for level by level. The reader checks them as it does Read's.
 var Ahead = rpc.Method[AheadRequest, ReadResponse]{
-	Path: "/v1/snapshots/ahead", Allow: readers, MaxBytes: smallMessage, Reserve: 6 * AheadBytes,
+	Path: "/v1/snapshots/ahead", Allow: readers, MaxBytes: smallMessage, Reserve: 6 * AheadBytes, Work: rpc.Transfer,
 	Effect: rpc.Reads, ServedBy: rpc.OldMachines, Audit: rpc.ReadEntry, Scoped: true,
 }
 

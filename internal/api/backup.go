@@ -36,7 +36,7 @@ var (
 		Effect: rpc.Adds, ServedBy: rpc.Members, Audit: rpc.NoEntry,
 	}
 	Upload = rpc.Method[UploadRequest, UploadResponse]{
-		Path: "/v1/backup/upload", Allow: writers, MaxBytes: MaxUploadBytes + 4<<20, Reserve: 8 << 20, Borrows: true,
+		Path: "/v1/backup/upload", Allow: writers, MaxBytes: MaxUploadBytes + 4<<20, Reserve: 8 << 20, Work: rpc.Transfer, Borrows: true,
 		Effect: rpc.Adds, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry, AdmitsAlone: true,
 	}
 	Commit = rpc.Method[CommitRequest, CommitResponse]{

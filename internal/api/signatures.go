@@ -8,7 +8,7 @@ import (
 
 // Signatures lets a distant host send patches against chunks of which it has no copy.
 var Signatures = rpc.Method[SignaturesRequest, SignaturesResponse]{
-	Path: "/v1/backup/signatures", Allow: writers, MaxBytes: MaxNames * MaxLike * (chunk.NameSize + 4), Reserve: 8 << 20,
+	Path: "/v1/backup/signatures", Allow: writers, MaxBytes: MaxNames * MaxLike * (chunk.NameSize + 4), Reserve: 8 << 20, Work: rpc.Transfer,
 	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
 }
 

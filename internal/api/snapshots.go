@@ -19,7 +19,7 @@ var (
 		Effect: rpc.Reads, ServedBy: rpc.OldMachines, Audit: rpc.NoEntry, Scoped: true,
 	}
 	Read = rpc.Method[ReadRequest, ReadResponse]{
-		Path: "/v1/snapshots/read", Allow: readers, MaxBytes: 1 << 20, Reserve: 16 << 20,
+		Path: "/v1/snapshots/read", Allow: readers, MaxBytes: 1 << 20, Reserve: 16 << 20, Work: rpc.Transfer,
 		Effect: rpc.Reads, ServedBy: rpc.OldMachines, Audit: rpc.ReadEntry, Scoped: true,
 	}
 )

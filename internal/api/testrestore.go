@@ -11,7 +11,7 @@ import (
 var (
 	// TestRestoreNow tests the newest snapshot of each of a host's datasets at the site that answers.
 	TestRestoreNow = rpc.Method[TestRestoreRequest, []TestRestore]{
-		Path: "/v1/test-restore/now", Allow: rpc.Admins, MaxBytes: smallMessage, Reserve: 16 << 20,
+		Path: "/v1/test-restore/now", Allow: rpc.Admins, MaxBytes: smallMessage, Reserve: 16 << 20, Work: rpc.Trial,
 		Effect: rpc.Adds, ServedBy: rpc.RetiredSites, Audit: rpc.RequestEntry,
 	}
 	// ScheduleTestRestores sets how often each dataset is tested. Zero is never.

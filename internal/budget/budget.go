@@ -7,9 +7,15 @@
 // No wait depends on another use. A request that can't borrow is admitted once its own use's floor has room,
 // however large it is. So work may hold memory of one use while it waits for that of a later one, also at
 // another node, just as if each use had a limit of its own. See journal/node-memory.md.
+//
+// No wait can be part of a cycle, or last as long as somebody outside the site likes:
+//   - Work asks for all that it needs of a Line at once, and only for a line that comes after all that it holds. So
+//     whoever holds the last line that anybody holds waits for none, and ends. InOrder asserts that.
+//   - Work that waits for a host keeps no Line, but only memory of a Pool, for which nobody can wait.
 package budget
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +47,7 @@ func New(size int64) *Budget {
 	for u, t := range uses {
 		if t.kind < fixed {
 			b.lines[u] = newLine(b, t)
+			b.lines[u].use, b.lines[u].ordered = Use(u), true
 		}
 	}
 	b.Resize(size)
@@ -65,6 +72,13 @@ func (b *Budget) Measured(live int64) {
 
 // Line returns the line in which work of a use waits.
 func (b *Budget) Line(u Use) *Line {
+	if u >= firstPool {
+		panic(fmt.Sprintf("budget: nobody may wait for use %d", u))
+	}
+	return b.line(u)
+}
+
+func (b *Budget) line(u Use) *Line {
 	if b == nil {
 		return Apart(u.Most(), uses[u].share)
 	}

@@ -64,7 +64,7 @@ func TestEveryUseAtOnceStaysWithinTheBudget(t *testing.T) {
 		b.Holds(Collection, Collection.Most())
 		b.Measured(b.used() + 300*mib)
 		for u := useCount; u > 0; u-- { // Hosts come last.
-			l := b.Line(u - 1)
+			l := b.line(u - 1)
 			if l == nil {
 				continue
 			}
@@ -95,7 +95,7 @@ func TestPlentyGivesEachUseItsMost(t *testing.T) {
 			got = b.Room(u)
 		default:
 			for caller := range 40 {
-				more, _ := fill(b.Line(u), fmt.Sprint(caller), mib)
+				more, _ := fill(b.line(u), fmt.Sprint(caller), mib)
 				got += more
 			}
 		}
@@ -134,7 +134,7 @@ func TestACallerWhoStallsKeepsNobodyFromTheFloor(t *testing.T) {
 func TestWaitingWorkGetsWhatAnotherUseGivesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New(floors + 64*mib)
-		_, release := fill(b.Line(S3Requests), "", mib)
+		_, release := fill(b.line(S3Requests), "", mib)
 		fill(b.Line(Expanding), "", mib)
 		var told atomic.Bool
 		b.OnShort(Expanding, func() { told.Store(true) })
@@ -167,13 +167,13 @@ func TestWorkThatHoldsMemoryAndWaitsForMoreAlwaysEnds(t *testing.T) {
 }
 
 func holdAndWait(t *testing.T, nodes []*Budget, r *rand.Rand) {
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(InOrder(t.Context()))
 	defer cancel()
 	impatient := r.IntN(4) == 0
 	if impatient {
 		time.AfterFunc(time.Duration(r.IntN(100))*time.Millisecond, cancel)
 	}
-	for _, u := range []Use{Receiving, Working, Expanding, S3Writing, Opening, Closing, Packing} {
+	for u := range firstPool {
 		b := nodes[r.IntN(len(nodes))]
 		release, err := b.Line(u).Acquire(ctx, fmt.Sprint(r.IntN(5)), 1+r.Int64N(1<<r.IntN(30)))
 		if err != nil {
@@ -185,5 +185,36 @@ func holdAndWait(t *testing.T, nodes []*Budget, r *rand.Rand) {
 		defer release()
 		b.Measured(r.Int64N(2 * Node))
 		time.Sleep(time.Duration(r.IntN(10)) * time.Millisecond)
+	}
+}
+
+func panics(f func()) (did bool) {
+	defer func() { did = recover() != nil }()
+	f()
+	return false
+}
+
+func TestWorkMayAskOnlyForALineAfterThoseThatItHolds(t *testing.T) {
+	for held := range Packing {
+		for asked := range firstPool {
+			b, ctx := New(Node), InOrder(t.Context())
+			release, _ := b.Line(held).Acquire(ctx, "", 1)
+			if refused := panics(func() { _, _ = b.Line(asked).Acquire(ctx, "", 1) }); refused != (asked <= held) {
+				t.Errorf("holding use %d and asking for %d: refused is %v", held, asked, refused)
+			}
+			release()
+			if asked <= held && panics(func() { _, _ = b.Line(asked).Acquire(ctx, "", 1) }) {
+				t.Errorf("use %d was refused after the release of %d", asked, held)
+			}
+		}
+	}
+}
+
+func TestNobodyCanWaitForAPool(t *testing.T) {
+	b := New(Node)
+	for u := range NodeCalls {
+		if panics(func() { b.Line(u) }) == panics(func() { b.Pool(u) }) {
+			t.Errorf("use %d is both a line and a pool, or neither", u)
+		}
 	}
 }

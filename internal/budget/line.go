@@ -14,10 +14,13 @@ const maxWaiting = 1 << 15
 var ErrFull = errors.New("too many requests are waiting")
 
 // Line admits the work of one use. Its callers take turns, so one with many requests delays one with few by
-// a turn, not by the length of its queue. No caller holds more than a share, so one that stalls can't stop the others.
+// a turn, not by the length of its queue. No caller holds more than a share.
 type Line struct {
 	terms
 	budget *Budget
+	// use is the line's place in the order, if it is ordered.
+	use     Use
+	ordered bool
 	// floorShare is the most that one caller holds of the floor.
 	floorShare int64
 	maxWaiting int
@@ -67,13 +70,18 @@ func (b *Budget) NodeLine(most, share int64) *Line {
 // Acquire waits for the caller's turn and takes that many bytes, until release is called.
 // More than a caller's share counts as that share.
 func (l *Line) Acquire(ctx context.Context, name string, bytes int64) (release func(), err error) {
+	done := l.checkOrder(ctx)
 	var c *caller
 	var r *request
 	l.budget.change(func() { c, r = l.join(name, bytes) })
 	if r == nil {
+		done()
 		return nil, ErrFull
 	}
-	release = func() { l.budget.change(func() { l.leave(c, r) }) }
+	release = func() {
+		done()
+		l.budget.change(func() { l.leave(c, r) })
+	}
 	select {
 	case <-r.admitted:
 		return release, nil

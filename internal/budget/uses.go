@@ -12,25 +12,29 @@ const (
 // Use is one of the things for which a node takes much memory.
 type Use uint8
 
-// The uses. A call of a host or an operator passes through Receiving, then Working or Light, and then Sending.
+// The uses that have a Line, in the order in which work may take them. The pools, the fixed uses and the caches follow.
 const (
 	Receiving Use = iota
+	LargeRequests
+	ReportRequests
+	TrialRequests
 	Working
-	Light
-	Sending
-	SlowReceiving
-	SlowWorking
-	SlowLight
-	SlowSending
+	LargeCalls
+	Reports
+	Trials
 	Expanding
-	Packing
-	S3Requests
-	S3Writing
-	S3WritingAhead
 	S3Reading
-	S3ReadingAhead
+	S3Writing
 	Opening
 	Closing
+	Packing
+
+	SlowRequests
+	Replies
+	S3Requests
+	S3WritingAhead
+	S3ReadingAhead
+
 	NodeCalls
 	Collection
 	Filters
@@ -46,6 +50,10 @@ const (
 	Buffers
 	useCount
 )
+
+const firstPool = SlowRequests
+
+func (u Use) isPool() bool { return u >= firstPool && u < NodeCalls }
 
 type kind uint8
 
@@ -70,18 +78,20 @@ type terms struct {
 	share int64
 }
 
-// uses is in the order in which waiting work gets memory. TestTheFloorsFitBesideWhatIsFixed adds it up.
+// TestTheFloorsFitBesideWhatIsFixed adds uses up.
 var uses = [useCount]terms{
-	Receiving: {"calls", foreground, 24 * mib, 128 * mib, 64 * mib},
-	Working:   {"calls", foreground, 48 * mib, 256 * mib, 128 * mib},
-	Light:     {"calls", foreground, 16 * mib, 64 * mib, 32 * mib},
-	Sending:   {"calls", foreground, 16 * mib, 96 * mib, 48 * mib},
-	// Callers across a WAN or on slow lines spend seconds where others spend milliseconds.
-	// A few dozen would hold all of a shared line, and keep the node idle.
-	SlowReceiving: {"calls", foreground, 12 * mib, 96 * mib, 48 * mib},
-	SlowWorking:   {"calls", foreground, 16 * mib, 96 * mib, 48 * mib},
-	SlowLight:     {"calls", foreground, 4 * mib, 24 * mib, 12 * mib},
-	SlowSending:   {"calls", foreground, 8 * mib, 32 * mib, 16 * mib},
+	// Each kind of call has one line for the bytes of its request, and one for the time in which its handler runs.
+	Receiving:      {"calls", foreground, 24 * mib, 128 * mib, 64 * mib}, // uploads and reads
+	Working:        {"calls", foreground, 48 * mib, 256 * mib, 128 * mib},
+	LargeRequests:  {"calls", foreground, 4 * mib, 128 * mib, 64 * mib}, // commits and long lists
+	LargeCalls:     {"calls", foreground, 16 * mib, 256 * mib, 128 * mib},
+	ReportRequests: {"calls", background, 2 * mib, 8 * mib, 4 * mib},
+	Reports:        {"calls", background, 8 * mib, 256 * mib, 128 * mib},
+	TrialRequests:  {"calls", background, 2 * mib, 8 * mib, 4 * mib}, // test restores
+	Trials:         {"calls", background, 2 * mib, 256 * mib, 128 * mib},
+	// These spare a slow host's bytes the way through the spool.
+	SlowRequests: {"calls", background, 8 * mib, 128 * mib, 0},
+	Replies:      {"calls", background, 16 * mib, 128 * mib, 0},
 
 	Expanding: {"ingest", foreground, 16 * mib, 64 * mib, 0},          // the bytes by which uploads have grown
 	Packing:   {"ingest", foreground, 64 * mib, 256 * mib, 256 * mib}, // packs that are being filled and written

@@ -19,6 +19,7 @@ import (
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc/spool"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/headroom"
 	"github.com/meshvault/meshvault/internal/site/shard"
@@ -127,6 +128,10 @@ func serve(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.
 	defer listener.Close()
 	n := &node{cfg: cfg, dir: dir, reserve: reserve, log: log, mux: rpc.NewMux(cfg.Credentials, cfg.Addr, log)}
 	n.mux.Memory.Resize(budget.Node + spentCache(cfg))
+	n.mux.Spool = spool.New(dir, func() int64 {
+		usage, _ := vfs.Default.GetDiskUsage(dir) // If it fails, nothing counts as free.
+		return int64(usage.AvailBytes)
+	})
 	if ownsHeap.Load() {
 		defer buffer.WatchMemory(n.mux.Memory)()
 	}

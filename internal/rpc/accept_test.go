@@ -3,14 +3,13 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
-	"io"
 	"net"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/budget"
+	"github.com/meshvault/meshvault/internal/rpc/spool"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -35,6 +34,7 @@ func servePipes(t *testing.T) pipeNode {
 	ctx, cancel := context.WithCancel(t.Context())
 	listening, closePort := context.WithCancel(ctx)
 	n := pipeNode{NewMux(must(must(trust.NewKit()).Node("a", "a-1")), "a", nil), connQueue{&net.TCPAddr{}, make(chan net.Conn), listening.Done()}, cancel}
+	n.Spool = spool.New(t.TempDir(), func() int64 { return 1 << 40 })
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = n.Serve(ctx, pipePort{n.queue, closePort}) })
 	t.Cleanup(func() { cancel(); serving.Wait() })
@@ -47,9 +47,11 @@ func (n pipeNode) open() net.Conn {
 	return near
 }
 
-func (n pipeNode) connect(t *testing.T, name string) *pooled {
+func (n pipeNode) connect(t *testing.T, name string) *pooled { return n.connectAs(t, trust.Host, name) }
+
+func (n pipeNode) connectAs(t *testing.T, role trust.Role, name string) *pooled {
 	key := must(trust.NewKey())
-	chain := must(n.creds.Issue(trust.Identity{Role: trust.Host, Name: name, Expires: time.Now().Add(time.Hour)}, must(key.Public())))
+	chain := must(n.creds.Issue(trust.Identity{Role: role, Name: name, Expires: time.Now().Add(time.Hour)}, must(key.Public())))
 	return newPooled(must(NewClient(must(n.creds.Adopt(key, chain)), Options{}).handshake(t.Context(), "a", n.open())))
 }
 
@@ -79,29 +81,6 @@ func TestConnectionsThatStallInTheirHandshakeDelayNobody(t *testing.T) {
 		synctest.Wait()
 		if _, _, err := n.connect(t, "web").call(t.Context(), Ping.Path, must(encode(&Empty{})), newRoom); err != nil || time.Since(began) > 0 {
 			t.Errorf("a call took %v; error: %v", time.Since(began), err)
-		}
-	})
-}
-
-func TestCallersOnSlowLinesLeaveTheOthersTheirBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const size = 16 << 20
-		n, upload := servePipes(t), Method[Bulk, Empty]{Path: "/upload", Allow: Hosts, MaxBytes: size}
-		upload.Handle(n.Mux, func(context.Context, *Bulk) (*Empty, error) { return nil, nil })
-		for i := range budget.Receiving.Most()/size + 1 {
-			c := n.connect(t, "slow-"+string(rune('a'+i)))
-			go func() { _, _ = io.Copy(io.Discard, c) }()
-			must(c.Write(frame{requestFrame, upload.Path, 1}.append(nil)))
-			time.Sleep(slowTransfer)
-			must(c.Write([]byte{0xa0}))
-			synctest.Wait()
-			must(c.Write(frame{requestFrame, upload.Path, size}.append(nil)))
-		}
-		synctest.Wait()
-		began, request := time.Now(), must(encode(&Bulk{Parts: [][]byte{make([]byte, size-1)}}))
-		ctx := WithTrace(t.Context(), &Trace{Received: func(time.Duration, uint64) {}, Heartbeat: func(bool) {}})
-		if _, _, err := n.connect(t, "near").call(ctx, upload.Path, request, newRoom); err != nil || time.Since(began) > 0 {
-			t.Errorf("an upload took %v; error: %v", time.Since(began), err)
 		}
 	})
 }

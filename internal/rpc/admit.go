@@ -8,22 +8,48 @@ import (
 	"github.com/meshvault/meshvault/internal/budget"
 )
 
-// A call holds memory in three stages, and waits its turn for each. They are
-// entered in order, so they can't deadlock.
+// Work says in which lines the calls of hosts and operators wait. No kind waits for memory that another holds.
+// A call with a small request and no Reserve waits in none.
+type Work uint8
+
+const (
+	// Other is a report if its method has a Reserve. Otherwise it needs memory only for a large request.
+	Other Work = iota
+	// Transfer moves the data of a backup or a restore. It takes milliseconds, and waits only for the site's own nodes.
+	Transfer
+	// Trial reads for hours.
+	Trial
+)
+
+const (
+	// callOverhead makes a line bound the number of calls too. A message of up to that
+	// size needs no line: it is one record of TLS, for which each connection has room anyway.
+	callOverhead = 16 << 10
+	// smallCall is the most that a call may cost without a line. A connection has one such call at a time.
+	smallCall = 128 << 10
+	// hostReport is what a report to a host reserves, which is about that host alone.
+	hostReport = 256 << 10
+)
+
+// A call waits its turn for its request's bytes, and then for those and its Reserve. See package budget for why that can't deadlock.
 type stages struct {
-	receiving *budget.Line // the request's bytes
-	working   *budget.Line // the decoded request, and Method.Reserve
-	sending   *budget.Line // the reply's bytes
-	// light stands in for working, for calls that need little. Some of those last for hours,
-	// and a call that needs its caller's whole share would wait for them.
-	light *budget.Line
+	receiving, working *budget.Line
+	// sending is nil for hosts and operators, whose replies never wait.
+	sending *budget.Line
 }
 
-// callOverhead makes a line bound the number of calls too.
-const callOverhead = 16 << 10
-
-func clientStages(b *budget.Budget, receiving, working, sending, light budget.Use) *stages {
-	return &stages{b.Line(receiving), b.Line(working), b.Line(sending), b.Line(light)}
+// clientStages returns those of a method for hosts and operators.
+func clientStages(b *budget.Budget, r *route) *stages {
+	receiving, working := budget.LargeRequests, budget.LargeCalls
+	switch {
+	case r.work == Transfer:
+		receiving, working = budget.Receiving, budget.Working
+	case r.work == Trial:
+		receiving, working = budget.TrialRequests, budget.Trials
+	case r.reserve > 0:
+		receiving, working = budget.ReportRequests, budget.Reports
+	}
+	return &stages{receiving: b.Line(receiving), working: b.Line(working)}
 }
 
 // nodeStages returns those of one method for other nodes. Serving one call often means making another, so shared ones
@@ -31,10 +57,10 @@ func clientStages(b *budget.Budget, receiving, working, sending, light budget.Us
 // The budget counts the bytes of requests and replies, but not Method.Reserve, which few of those calls use up.
 func nodeStages(b *budget.Budget) *stages {
 	const unit = 128 << 20
-	return &stages{b.NodeLine(6*unit, 3*unit), budget.Apart(12*unit, 6*unit), b.NodeLine(4*unit, 2*unit), budget.Apart(3*unit, 3*unit/2)}
+	return &stages{b.NodeLine(6*unit, 3*unit), budget.Apart(12*unit, 6*unit), b.NodeLine(4*unit, 2*unit)}
 }
 
-// ticket is what one call holds of the budgets.
+// ticket is what one call holds of the budget.
 type ticket struct {
 	caller   string
 	prompt   bool // it waits for nothing and holds nothing
@@ -59,14 +85,15 @@ func (t *ticket) enter(ctx context.Context, stage *budget.Line, cost int64) erro
 	return err
 }
 
-// work waits for the turn of a call that has been received, and needs that much memory.
-func (t *ticket) work(ctx context.Context, s *stages, cost int64) error {
-	if cost > 2*callOverhead {
-		return t.enter(ctx, s.working, cost)
+// moveTo exchanges all that the call holds for that many bytes of a pool, if it has them to spare.
+func (t *ticket) moveTo(pool budget.Pool, bytes int64) bool {
+	release := pool.TryAcquire(t.caller, bytes)
+	if release == nil {
+		return false
 	}
-	err := t.enter(ctx, s.light, cost)
+	t.releases = append(t.releases, release)
 	t.leave(1)
-	return err
+	return true
 }
 
 // leave gives up all but the last keep stages.
@@ -80,13 +107,9 @@ func (t *ticket) leave(keep int) {
 // Load returns how many calls of hosts and operators are being worked on, and
 // how many wait for their turn.
 func (m *Mux) Load() (running, waiting int) {
-	for _, s := range []*stages{m.clients, m.slowClients} {
-		_, receiving := s.receiving.Load()
-		working, received := s.working.Load()
-		_, sending := s.sending.Load()
-		light, lightReceived := s.light.Load()
-		running += working + light
-		waiting += receiving + received + lightReceived + sending
+	for u := budget.Receiving; u <= budget.Trials; u++ {
+		_, queued := m.Memory.Line(u).Load()
+		waiting += queued
 	}
-	return running, waiting
+	return int(m.serving.Load()), waiting
 }

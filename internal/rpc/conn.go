@@ -34,6 +34,9 @@ type socket struct {
 	// patient says that nobody takes the arrival of bytes for a sign of life.
 	patient bool
 
+	// frugal says that reads take long, and so must not take a buffer.
+	frugal bool
+
 	// arrival notes when the next bytes come, if it has been told to expect some.
 	arrival arrival
 
@@ -45,11 +48,13 @@ type socket struct {
 
 	mu  sync.Mutex // TLS also writes while it reads, to answer a key update
 	out []byte     // not nil while a batch is being gathered
+	// diverted, if set, takes all that is sent.
+	diverted func(p []byte) (int, error)
 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.in == nil {
-		if s.expected < 2*recordBytes && (!s.streaming || len(p) < recordBytes/2) {
+		if s.frugal || s.expected < 2*recordBytes && (!s.streaming || len(p) < recordBytes/2) {
 			n, err := s.receive(p)
 			s.streaming = n == len(p)
 			return n, err
@@ -100,10 +105,23 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (s *socket) send(p []byte) (sent int, err error) {
+func (s *socket) send(p []byte) (int, error) {
 	if s.onWrite != nil {
 		s.onWrite()
 	}
+	if s.diverted != nil {
+		return s.diverted(p)
+	}
+	return s.sendPatiently(p)
+}
+
+func (s *socket) divert(send func(p []byte) (int, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.diverted = send
+}
+
+func (s *socket) sendPatiently(p []byte) (sent int, err error) {
 	if s.patience == 0 {
 		return s.Conn.Write(p)
 	}

@@ -193,7 +193,7 @@ func TestCallsQueueWithinTheBudget(t *testing.T) {
 	const callers, reserve = 100, 32 << 20
 	mesh := rpctest.NewMesh(t)
 	server := mesh.Serve("a", "a-1")
-	method := rpc.Method[rpc.Empty, rpc.Empty]{Path: "/work", Allow: rpc.Hosts, Reserve: reserve}
+	method := rpc.Method[rpc.Empty, rpc.Empty]{Path: "/work", Allow: rpc.Hosts, Reserve: reserve, Work: rpc.Transfer}
 	var running atomic.Int64
 	proceed := make(chan struct{})
 	method.Handle(server.Mux, func(context.Context, *rpc.Empty) (*rpc.Empty, error) {
@@ -247,7 +247,7 @@ func TestACallThatNeedsAllItsShareDoesNotWaitForALongSmallOne(t *testing.T) {
 func TestSlowSendersDoNotStopOthers(t *testing.T) {
 	mesh := rpctest.NewMesh(t)
 	server := mesh.Serve("a", "a-1")
-	upload := rpc.Method[note, note]{Path: "/upload", Allow: rpc.Hosts, Reserve: 64 << 20}
+	upload := rpc.Method[note, note]{Path: "/upload", Allow: rpc.Hosts, Reserve: 64 << 20, Work: rpc.Transfer}
 	upload.Handle(server.Mux, func(_ context.Context, req *note) (*note, error) { return req, nil })
 	for i := range 20 {
 		c := dialFrames(t, mesh, server, mesh.Host(fmt.Sprint("slow-", i)))

@@ -42,6 +42,8 @@ type Method[Req, Resp any] struct {
 	// Reserve is the memory that a call needs beyond its request, such as for a
 	// large reply. Calls wait their turn until the node has it to spare.
 	Reserve int64
+	// Work says which calls it waits with.
+	Work Work
 	// Prompt calls never wait their turn. They must be small and return at once.
 	Prompt bool
 	// Parks says that the handler may wait long for news, and needs next to no memory meanwhile. The call
@@ -63,6 +65,7 @@ type Method[Req, Resp any] struct {
 // Handle serves the method on mux. It panics if the path is taken.
 func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) (*Resp, error)) {
 	r := &route{path: m.Path, allow: m.Allow, maxBytes: m.MaxBytes, reserve: m.Reserve, prompt: m.Prompt, serial: m.Serial, borrows: m.Borrows, parks: m.Parks}
+	r.work = m.Work
 	if r.maxBytes == 0 {
 		r.maxBytes = DefaultMaxBytes
 	}

@@ -2,10 +2,8 @@ package rpc
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +12,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/rpc/spool"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -24,6 +23,9 @@ type Mux struct {
 
 	// Memory is the node's one budget, from which its calls and all its parts reserve.
 	Memory *budget.Budget
+
+	// Spool takes the transfers of slow hosts for which Memory has no room. Set it before Serve.
+	Spool *spool.Spool
 
 	// Dial, if set, is how the node's own clients connect. Set it before making any.
 	Dial Dialer
@@ -37,10 +39,10 @@ type Mux struct {
 	site  string
 	addr  string
 	log   *slog.Logger
-	// Hosts and operators share these. Those on slow connections have their own.
-	clients, slowClients *stages
-	pages                *http.ServeMux
-	drain                *drain
+	// serving counts the calls of hosts and operators that have had their turn.
+	serving atomic.Int64
+	pages   *http.ServeMux
+	drain   *drain
 	// versionWarnings spaces out the log's lines about callers of another version.
 	versionWarnings rate.Sometimes
 	losses          lossWatch
@@ -61,7 +63,8 @@ type route struct {
 	maxBytes, reserve       int64
 	prompt, serial, borrows bool
 	parks                   bool
-	nodes                   *stages
+	work                    Work
+	clients, nodes          *stages
 	serve                   func(ctx context.Context, body []byte, memory *buffer.Shared, sent *Bulk) (message, error)
 }
 
@@ -84,10 +87,8 @@ func NewMux(creds *trust.Credentials, addr string, log *slog.Logger) *Mux {
 	memory := budget.New(budget.Node)
 	m := &Mux{
 		creds: creds, self: creds.Identity(), site: creds.Identity().Site, addr: addr, log: log,
-		Memory:      memory,
-		clients:     clientStages(memory, budget.Receiving, budget.Working, budget.Sending, budget.Light),
-		slowClients: clientStages(memory, budget.SlowReceiving, budget.SlowWorking, budget.SlowSending, budget.SlowLight),
-		pages:       http.NewServeMux(), drain: newDrain(), routes: map[string]*route{},
+		Memory: memory,
+		pages:  http.NewServeMux(), drain: newDrain(), routes: map[string]*route{},
 		versionWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 	started, window := time.Now(), Window()
@@ -103,7 +104,7 @@ func (m *Mux) add(r *route) {
 	if m.routes[r.path] != nil {
 		panic("rpc: two methods at " + r.path)
 	}
-	r.nodes = nodeStages(m.Memory)
+	r.clients, r.nodes = clientStages(m.Memory, r), nodeStages(m.Memory)
 	m.routes[r.path] = r
 }
 
@@ -224,8 +225,6 @@ type call struct {
 	caller trust.Identity
 	path   string
 	size   int64
-	// slow says that its bytes are likely to take long.
-	slow   bool
 	stream stream
 }
 
@@ -272,82 +271,13 @@ func (m *Mux) run(ctx context.Context, r *route, c call, outcome *Outcome) error
 	case c.size > r.maxBytes:
 		return Errorf(Invalid, "a request of %d bytes exceeds the limit of %d for %s", c.size, r.maxBytes, r.path)
 	}
-	return m.admitAndServe(ctx, r, c, outcome)
-}
-
-func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outcome) error {
-	stages := m.clients
-	if c.caller.Role == trust.Node {
-		stages = r.nodes
-	} else if c.slow {
-		stages = m.slowClients
-	}
 	t := &ticket{caller: c.caller.String(), prompt: r.prompt}
 	defer func() {
 		t.leave(0)
 		outcome.Queued = t.waited
 	}()
-
-	if err := t.enter(ctx, stages.receiving, c.size); err != nil {
-		return err
+	if s, framed := c.stream.(*session); framed && c.caller.Role != trust.Node {
+		return m.serveClient(ctx, r, s, t, outcome)
 	}
-	var body []byte
-	var memory *buffer.Shared
-	var sent Bulk
-	if r.borrows {
-		body = buffer.Get(int(c.size))
-		memory = buffer.Share(body)
-	} else {
-		body = make([]byte, c.size)
-	}
-	if err := c.stream.readBody(body); err != nil {
-		return Errorf(Unavailable, "read request: %w", err)
-	}
-	outcome.Received = c.size
-
-	var items int64
-	if c.caller.Role != trust.Node {
-		if items = countItems(body); items > maxItems {
-			return Errorf(Invalid, "a request may hold at most %d values", maxItems)
-		}
-	}
-	cost := callOverhead + c.size + items*itemBytes + r.reserve
-	if err := t.work(ctx, stages, cost); err != nil {
-		return err
-	}
-	if s, framed := c.stream.(*session); framed && r.parks {
-		s.park()
-		t.leave(0)
-	}
-	reply, err := m.serve(ctx, r, body, memory, &sent)
-	if err != nil {
-		return err
-	}
-
-	// A small reply fits the socket's buffer, and needn't wait behind large ones.
-	if size := reply.size(); size > callOverhead {
-		if err := t.enter(ctx, stages.sending, size); err != nil {
-			return err
-		}
-		t.leave(1)
-	}
-	outcome.Sent = reply.size()
-	_ = c.stream.writeReply(ctx, reply, r.serial) // Then the caller has gone.
-	sent.release()
-	memory.Release()
-	return nil
-}
-
-// serve keeps a bug in one handler from taking the node down.
-func (m *Mux) serve(ctx context.Context, r *route, body []byte, memory *buffer.Shared, sent *Bulk) (reply message, err error) {
-	defer func() {
-		if p := recover(); p != nil {
-			m.log.Error("handler panicked", "method", r.path, "panic", fmt.Sprint(p), "stack", string(debug.Stack()))
-			err = Errorf(Internal, "node %s hit a bug in %s; its log has the details", m.addr, r.path)
-			if cause, ok := p.(error); ok && CodeOf(cause) == Unavailable { // The node is stopping over it, and another can serve.
-				err = cause
-			}
-		}
-	}()
-	return r.serve(ctx, body, memory, sent)
+	return m.serveNode(ctx, r, c, t, outcome)
 }

@@ -20,17 +20,11 @@ const (
 	// LargeRequest is the least size for which Trace.Received is called.
 	LargeRequest = 64 << 10
 
-	// stallTimeout is how long an admitted call may move no bytes. It keeps a
-	// paused caller from holding memory that others are waiting for.
+	// stallTimeout is how long an admitted call may move no bytes.
 	stallTimeout = time.Minute
 	// maxDiscardBytes is how much of a refused request is read and thrown away,
 	// so that its sender sees the refusal and not a broken connection.
 	maxDiscardBytes = 64 << 20
-
-	// A connection counts as slow at first if its round trip is at least farRoundTrip. Later it does
-	// once a body has taken slowTransfer, and until a large one has taken under quickTransfer.
-	farRoundTrip                = 10 * time.Millisecond
-	slowTransfer, quickTransfer = time.Second, 200 * time.Millisecond
 )
 
 // session serves the calls that come in frames on one connection, in turn and on one goroutine.
@@ -38,7 +32,6 @@ type session struct {
 	mux    *Mux
 	conn   *acceptedConn
 	frames frameReader
-	slow   bool
 	// confirms says that the client answers each askFrame.
 	confirms bool
 	// unread is what is left of the present request's body, and broken says that no other can follow.
@@ -62,8 +55,7 @@ func (m *Mux) serveFrames(ctx context.Context, c *acceptedConn) {
 	context.AfterFunc(ctx, func() { _ = c.Close() })
 	s := &session{mux: m, conn: c, hangUp: hangUp, interval: nodeHeartbeat}
 	if c.peer.Role != trust.Node {
-		least, _ := roundTrips(c.socket.Conn)
-		s.interval, s.slow = Heartbeat, least >= farRoundTrip
+		s.interval = Heartbeat
 	}
 	s.pulse = time.AfterFunc(s.interval, s.beat)
 	defer s.pulse.Stop()
@@ -95,12 +87,8 @@ func (m *Mux) serveFrames(ctx context.Context, c *acceptedConn) {
 func (s *session) serve(ctx context.Context, request frame) {
 	s.unread = request.size
 	s.setWorking(true)
-	// A slow caller's wait counts as part of its transfer, so it sends less at once when many wait.
-	if s.slow {
-		s.report(admittedFrame, request.size)
-	}
 	ctx, cancel := context.WithCancel(ctx)
-	err := s.mux.dispatch(ctx, call{caller: s.conn.peer, path: request.label, size: request.size, slow: s.slow, stream: s})
+	err := s.mux.dispatch(ctx, call{caller: s.conn.peer, path: request.label, size: request.size, stream: s})
 	cancel()
 	if err == nil {
 		return
@@ -125,39 +113,22 @@ func (s *session) Read(p []byte) (int, error) {
 }
 
 func (s *session) readBody(body []byte) error {
-	defer s.timeTransfer(time.Now(), int64(len(body)))
-	if !s.slow {
-		s.report(admittedFrame, int64(len(body)))
-	}
-	if _, err := io.ReadFull(s, body); err != nil {
-		return err
-	}
-	s.report(receivedFrame, int64(len(body)))
-	return nil
+	_, err := io.ReadFull(s, body)
+	return err
 }
 
 // report tells a host or an operator how far a request of that size has come, if it is large.
 func (s *session) report(kind frameKind, size int64) {
-	if size >= LargeRequest && s.conn.peer.Role != trust.Node {
+	if size >= LargeRequest {
 		_ = s.conn.writeFrame(kind, "", nil) // Reading or replying fails too if this does.
 	}
 }
 
 func (s *session) writeReply(_ context.Context, m message, _ bool) error {
-	defer s.timeTransfer(time.Now(), m.size())
 	s.setWorking(false)
 	err := s.conn.writeFrame(replyFrame, "", m)
 	s.broken = err != nil
 	return err
-}
-
-func (s *session) timeTransfer(began time.Time, size int64) {
-	switch took := time.Since(began); {
-	case took >= slowTransfer:
-		s.slow = true
-	case took < quickTransfer && size >= defaultBuffer: // A smaller one may only have filled the socket's buffer.
-		s.slow = false
-	}
 }
 
 func (s *session) setWorking(working bool) {

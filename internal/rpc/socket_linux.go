@@ -106,6 +106,26 @@ func hungUp(c net.Conn) (closed bool) {
 	return closed
 }
 
+// hasBytes reports whether more waits to be read than a slow line brings while a reader wakes.
+func hasBytes(c net.Conn) (has bool) {
+	const much = 64 << 10
+	control(c, func(socket uintptr) {
+		waiting, err := unix.IoctlGetInt(int(socket), unix.SIOCINQ)
+		has = err == nil && waiting >= much
+	})
+	return has
+}
+
+// hasRoom reports whether a write would not wait.
+func hasRoom(c net.Conn) (has bool) {
+	control(c, func(socket uintptr) {
+		polled := []unix.PollFd{{Fd: int32(socket), Events: unix.POLLOUT}}
+		_, err := unix.Poll(polled, 0)
+		has = err == nil && polled[0].Revents&unix.POLLOUT != 0
+	})
+	return has
+}
+
 // descriptorLimit returns how many files and sockets the process may have open.
 func descriptorLimit() int {
 	var limit unix.Rlimit

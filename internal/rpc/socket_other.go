@@ -15,6 +15,8 @@ func sendingOf(net.Conn) Sending                        { return Sending{} }
 func lastReceived(net.Conn) time.Time                   { return time.Time{} }
 func awaitBytes(net.Conn) time.Time                     { return time.Time{} }
 func hungUp(net.Conn) bool                              { return false }
+func hasBytes(net.Conn) bool                            { return false }
+func hasRoom(net.Conn) bool                             { return false }
 func descriptorLimit() int                              { return math.MaxInt32 }
 func socketDelivery(uintptr) Delivery                   { return Delivery{} }
 func direct(c net.Conn) net.Conn                        { return c }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/s3/s3err"
@@ -17,6 +18,9 @@ const (
 	writeSize = 64 << 10  // what a client must receive within the idle timeout
 
 	recheckEvery = time.Second
+
+	// A client is slow once the node has waited slowAfter for it in all, and silent once it has waited silentAfter at a stretch.
+	slowAfter, silentAfter = time.Second, 10 * time.Second
 )
 
 // conn reads a request's raw body and writes its response, and gives up on a client that stalls.
@@ -38,6 +42,51 @@ type conn struct {
 
 	recheck func() error // may be nil
 	checked time.Time    // when it last passed
+
+	mu sync.Mutex
+	// waitingSince is zero unless the node waits for the client now, and waited is how long it has before.
+	waitingSince time.Time
+	waited       time.Duration
+	isCutOff     bool
+}
+
+// await runs one read or write, under the deadline that setDeadline sets.
+func (c *conn) await(setDeadline func(time.Time) error, transfer func([]byte) (int, error), p []byte) (int, error) {
+	c.mu.Lock()
+	if c.isCutOff {
+		c.mu.Unlock()
+		return 0, os.ErrDeadlineExceeded
+	}
+	c.waitingSince = time.Now()
+	_ = setDeadline(c.waitingSince.Add(c.idle))
+	c.mu.Unlock()
+
+	n, err := transfer(p)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.waited += time.Since(c.waitingSince)
+	c.waitingSince = time.Time{}
+	return n, err
+}
+
+// lag describes a client for which the node is waiting. Any other is neither slow nor silent.
+func (c *conn) lag() (slow, silent bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waitingSince.IsZero() {
+		return false, false
+	}
+	now := time.Since(c.waitingSince)
+	return c.waited+now >= slowAfter, now >= silentAfter
+}
+
+// cutOff ends the request as if its client had stalled for too long. Clients repeat such a request.
+func (c *conn) cutOff() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.isCutOff = true
+	_ = c.control.SetReadDeadline(time.Now())
+	_ = c.control.SetWriteDeadline(time.Now())
 }
 
 // mayGoOn refuses a client that has lost its access during the request.
@@ -74,8 +123,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		return 0, c.readErr
 	}
 	c.sending = true
-	_ = c.control.SetReadDeadline(time.Now().Add(c.idle))
-	n, err := c.body.Read(p)
+	n, err := c.await(c.control.SetReadDeadline, c.body.Read, p)
 	switch {
 	case err == nil || err == io.EOF:
 		// The time that the store takes does not count against the client.
@@ -121,8 +169,7 @@ func (c *conn) Write(p []byte) (written int, err error) {
 			}
 		}
 		c.start()
-		_ = c.control.SetWriteDeadline(time.Now().Add(c.idle))
-		n, err := c.ResponseWriter.Write(piece)
+		n, err := c.await(c.control.SetWriteDeadline, c.ResponseWriter.Write, piece)
 		if written += n; err != nil {
 			return written, err
 		}

@@ -50,7 +50,7 @@ type Config struct {
 	// Relayed, if set, reports whether the caller is another server with a Relay. The request is then read by that server's Domains.
 	Relayed func(ctx context.Context) bool
 	// Memory is what running requests are charged to, at least 10 MiB. One owner may use a quarter. By default it belongs to no budget.
-	Memory *budget.Line
+	Memory budget.Pool
 	// IdleTimeout is how long a client may pause while it sends or receives a body, a minute by default.
 	IdleTimeout time.Duration
 	// KeepAlive is how long a client hears nothing during a slow change, 40 s by default.
@@ -75,7 +75,8 @@ func NewHandler(config Config) http.Handler {
 	if config.Observe == nil {
 		config.Observe = func(string, string) {}
 	}
-	return &handler{config, admission{line: cmp.Or(config.Memory, budget.Apart(budget.S3Requests.Most(), 0)), byOwner: map[string]int64{}}}
+	pool := cmp.Or(config.Memory, budget.PoolApart(budget.S3Requests.Most()))
+	return &handler{config, admission{pool: pool, byOwner: map[string]*account{}}}
 }
 
 // request is one request and its response.
@@ -177,7 +178,7 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 		return err
 	}
 	r.operation = *op
-	leave := h.admission.enter(key.Owner, op.memory)
+	leave := h.admission.enter(key.Owner, op.memory, r.conn)
 	if leave == nil {
 		return s3err.Overloaded
 	}

@@ -226,7 +226,7 @@ func pauseFirstWrite(t *testing.T, memory int64, code string, headers ...string)
 	entered, resume := make(chan bool), make(chan bool)
 	s := newSite(t, func(s *site, c *s3.Config) {
 		if memory > 0 {
-			c.Memory = budget.Apart(memory, 0)
+			c.Memory = budget.PoolApart(memory)
 		}
 		s.store.onStage = func() error {
 			if s.store.staged.Load() == 1 {

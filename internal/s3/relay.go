@@ -42,7 +42,7 @@ func (h *handler) relay(r *request, raw *http.Request, owner string, other *Rela
 	to := other.To
 	defer to.Close()
 	defer context.AfterFunc(r.ctx, func() { _ = to.Close() })()
-	leave := h.admission.enter(owner, streamMemory)
+	leave := h.admission.enter(owner, streamMemory, r.conn)
 	if leave == nil {
 		return s3err.Overloaded
 	}

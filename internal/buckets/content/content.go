@@ -59,8 +59,8 @@ type Store struct {
 func New(c Config) *Store {
 	return &Store{reserving: semaphore.NewWeighted(1),
 		group: c.Group, chunks: c.Store, gate: c.Gate, replicator: c.Replicator, pins: pins{wake: make(chan struct{}, 1)},
-		writing: memory{c.Store.Memory.Line(budget.S3WritingAhead), c.Store.Memory.Line(budget.S3Writing)},
-		reading: memory{c.Store.Memory.Line(budget.S3ReadingAhead), c.Store.Memory.Line(budget.S3Reading)},
+		writing: memory{c.Store.Memory.Pool(budget.S3WritingAhead), c.Store.Memory.Line(budget.S3Writing)},
+		reading: memory{c.Store.Memory.Pool(budget.S3ReadingAhead), c.Store.Memory.Line(budget.S3Reading)},
 	}
 }
 

@@ -12,7 +12,10 @@ const ownMemory = 416 << 10
 // memory bounds the bytes of objects that a node holds for its clients. A client that stalls keeps what it has.
 // So any may take the common part while it is free, but the reserve is never held while the node waits for a client.
 // A transfer that finds the common part taken waits for its client with only ownMemory.
-type memory struct{ common, reserve *budget.Line }
+type memory struct {
+	common  budget.Pool
+	reserve *budget.Line
+}
 
 // tryTake returns nil unless the common part has room.
 func (m memory) tryTake(size int64) (free func()) { return m.common.TryAcquire("", size) }
