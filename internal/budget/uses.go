@@ -27,6 +27,7 @@ const (
 	S3Writing
 	Opening
 	Closing
+	Surveying
 	Packing
 
 	SlowRequests
@@ -34,6 +35,7 @@ const (
 	S3Requests
 	S3WritingAhead
 	S3ReadingAhead
+	Routes
 
 	NodeCalls
 	Collection
@@ -102,8 +104,10 @@ var uses = [useCount]terms{
 	S3Reading:      {"s3", foreground, 8 * mib, 128 * mib, 4 * mib},
 	S3ReadingAhead: {"s3", background, 0, 128 * mib, 0},
 
-	Opening: {"compressed_files", background, 32 * mib, 400 * mib, 0}, // segments that are opened for sending
-	Closing: {"compressed_files", background, 32 * mib, 400 * mib, 0}, // and those that are made again
+	Opening:   {"compressed_files", background, 32 * mib, 640 * mib, 0}, // segments that are opened for sending
+	Closing:   {"compressed_files", background, 32 * mib, 640 * mib, 0}, // and those that are made again
+	Surveying: {"compressed_files", background, 8 * mib, 336 * mib, 0},  // long files that are read for their routes
+	Routes:    {"compressed_files", background, 0, 96 * mib, 0},         // and those routes, while their segments wait to be opened
 
 	NodeCalls:  {"node_calls", fixed, 0, 0, 0},
 	Collection: {"collection", fixed, 0, 512 * mib, 0},    // Its marks keep to that, and its tallies come on top.

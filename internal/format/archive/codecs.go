@@ -68,17 +68,19 @@ type bounds struct {
 	baseContent, mergeGap int
 	// window bounds a point's.
 	window int
+	// stepMemory is what reading one step of an index may take.
+	stepMemory int64
 }
 
 var (
 	deflateBounds = bounds{
 		pieceBytes: 4 << 20, pieceContent: 8 << 20, maxBytes: 4<<20 + deflate.MaxMargin, maxContent: 8<<20 + deflate.MaxExcess,
-		baseContent: 24 << 20, mergeGap: 1 << 20, window: deflate.WindowSize,
+		baseContent: 24 << 20, mergeGap: 1 << 20, window: deflate.WindowSize, stepMemory: 32 << 20,
 	}
 	// A piece of zstd begins with its job, and each stretch costs a long window. So one piece should be a whole segment.
 	zstdBounds = bounds{
 		pieceBytes: 32 << 20, pieceContent: 56 << 20, maxBytes: 32<<20 + zstandard.BlockMargin, maxContent: zstandard.MaxContent,
-		baseContent: 96 << 20, mergeGap: 8 << 20, window: zstandard.MaxHistory,
+		baseContent: 96 << 20, mergeGap: 8 << 20, window: zstandard.MaxHistory, stepMemory: zstandard.MaxContent + 32<<20,
 	}
 )
 

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/deflate"
 )
@@ -32,8 +33,8 @@ var errBomb = errors.New("the file expands too far")
 type index struct {
 	file File
 	turn chan struct{}
-	// readers has a place for each index of the node that is being read.
-	readers chan struct{}
+	// readers has the memory for reading a step.
+	readers *budget.Line
 	// weight is roughly the memory that it takes, and room what its steps may.
 	weight, room atomic.Int64
 	// layout is one more than the file's, once that is known.
@@ -167,12 +168,11 @@ func (x *index) read(ctx context.Context, src Source, i int) error {
 	if uint64(from.Content) > anyContent+mostContentPerByte*x.file.Size {
 		return errBomb
 	}
-	select {
-	case x.readers <- struct{}{}:
-		defer func() { <-x.readers }()
-	case <-ctx.Done():
-		return ctx.Err()
+	release, err := x.readers.Acquire(ctx, "", boundsOf(from.Layout).stepMemory)
+	if err != nil {
+		return err
 	}
+	defer release()
 	size := int(min(max(x.file.Size/stepsPerFile, leastStep), largestStep))
 	scratch, ok := scratches.Take()
 	if !ok {

@@ -23,8 +23,6 @@ const (
 	// One is kept unused for as long as its file would take at keptRate, since losing it means reading the file again.
 	leastRoom, mostRoom = 4 << 20, 32 << 20
 	keptRate            = 40e6
-	// maxReaders is how many indexes grow at once. Each takes some 20 MB for that.
-	maxReaders = 6
 )
 
 // Opener surveys files for sending. It remembers how far it has read each.
@@ -35,7 +33,7 @@ type Opener struct {
 
 	mu      sync.Mutex
 	indexes map[chunk.Name]*keptIndex
-	readers chan struct{}
+	readers *budget.Line
 	// room, unless zero, takes the place of mostRoom.
 	room int64
 	// calls counts those since the last Trim.
@@ -55,7 +53,7 @@ func (o *Opener) index(f File) *index {
 		o.trim(time.Now())
 	}
 	if o.indexes == nil {
-		o.indexes, o.readers = map[chunk.Name]*keptIndex{}, make(chan struct{}, maxReaders)
+		o.indexes, o.readers = map[chunk.Name]*keptIndex{}, o.Memory.Line(budget.Surveying)
 	}
 	kept := o.indexes[f.Key()]
 	if kept == nil {

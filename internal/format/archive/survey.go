@@ -42,6 +42,14 @@ type Route struct {
 	Related bool
 }
 
+// Weight returns about the memory that the route takes.
+func (r Route) Weight() (bytes int64) {
+	for _, p := range r.Points {
+		bytes += int64(len(p.Window))
+	}
+	return bytes + int64(len(r.From.Window)+32*len(r.Hits))
+}
+
 // Survey returns a span's route. It costs a small part of what opening the span does, if the spans of a
 // long file come to one Opener roughly in order. A file that can't be read, or has no old version, has the zero route.
 func (o *Opener) Survey(ctx context.Context, src Source, span Span) (Route, error) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -15,7 +14,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -25,8 +23,6 @@ import (
 const (
 	// maxPrograms bounds the versions of zstd that a node uses.
 	maxPrograms = 8
-	// hungAfter ends a program that is far slower than any level that is used.
-	hungAfter = 5 * time.Minute
 	// MaxOutput bounds what an encoder may write.
 	MaxOutput = MaxContent + MaxContent/64
 )
@@ -78,8 +74,6 @@ func probe() (b []byte) {
 
 // identify sets the encoder's ID, and reports whether it works.
 func (e *Encoder) identify(ctx context.Context, sample []byte) bool {
-	ctx, cancel := context.WithTimeout(ctx, hungAfter/10)
-	defer cancel()
 	var all []byte
 	for _, level := range []int{1, 3, 9} {
 		out, err := e.Run(ctx, nil, Setting{Level: min(level, e.topLevel())}, sample)
@@ -142,8 +136,6 @@ func (e *Encoder) Run(ctx context.Context, out []byte, s Setting, content []byte
 	if e.Path == "" {
 		return runLibrary(out, s, content)
 	}
-	ctx, cancel := context.WithTimeout(ctx, hungAfter)
-	defer cancel()
 	args, input := []string{"-q", "-c", "--no-check", "-" + strconv.Itoa(s.Level), "-T1"}, io.Reader(bytes.NewReader(content))
 	if s.Mode&OneThread != 0 {
 		args[len(args)-1] = "--single-thread"
@@ -154,21 +146,7 @@ func (e *Encoder) Run(ctx context.Context, out []byte, s Setting, content []byte
 	if s.Mode&LaterJob != 0 {
 		input = io.MultiReader(io.LimitReader(zeros{}, int64(Frame{WindowLog: windowLogs[s.Level]}.job()-s.history())), input)
 	}
-	cmd := exec.CommandContext(ctx, e.Path, args...)
-	cmd.Env, cmd.Stdin, cmd.WaitDelay = []string{}, input, time.Second // ZSTD_CLEVEL and the like must not count.
-	most := len(out) + MaxOutput
-	cmd.Stdout = writerFunc(func(b []byte) error {
-		if len(out)+len(b) > most {
-			cancel()
-			return errEnough
-		}
-		out = append(out, b...)
-		return nil
-	})
-	if err := cmd.Run(); err != nil {
-		return nil, fmt.Errorf("%s: %w", e.Path, err)
-	}
-	return out, nil
+	return e.runProgram(ctx, out, args, input)
 }
 
 func runLibrary(out []byte, s Setting, content []byte) ([]byte, error) {

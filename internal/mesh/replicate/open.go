@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,7 +22,8 @@ import (
 
 const (
 	// openingBytes is the memory for opening a segment or making it again, and zstdBytes that for one of zstd.
-	openingBytes, zstdBytes = 64 << 20, 200 << 20
+	// That includes the program, which takes up to 130 MB.
+	openingBytes, zstdBytes = 64 << 20, 320 << 20
 	// maxOpenTries is how often a segment may fail before it is asked for as it is.
 	maxOpenTries = 3
 	// A request waits openWait for its files, and is then told that they are being prepared. Release 0.5
@@ -65,37 +67,33 @@ func (r *Replicator) bodyFor(ctx context.Context, req *segmentRequest) (*body, e
 			patience = impatientWait
 		}
 		b, err := r.prepare(ctx, s.ID(), req.Awaits, patience, func(ctx context.Context) (*body, error) { return r.encodeOpened(ctx, s, req) })
-		if b != nil || err != nil || req.Awaits != nil {
+		if !errors.Is(err, errTooManyPreparations) && (b != nil || err != nil || req.Awaits != nil) {
 			return b, err
 		}
 	}
+	r.preparations.forgo(s.ID(), req.Site)
 	closed := segment.Segment{Names: s.Names, Bases: s.Bases}
 	return r.shared(ctx, s.ID(), "encode", func(ctx context.Context) (*body, error) {
 		return r.encodeStored(ctx, closed, s.Names, archive.Opened{}, segment.Quick, req.Old)
 	})
 }
 
-// encodeOpened makes the body of a segment with as many of its chunks as it can in their opened form, however long that takes.
+// encodeOpened makes the body of a segment with as many of its chunks as it can in their opened form.
 func (r *Replicator) encodeOpened(ctx context.Context, s segment.Segment, req *segmentRequest) (*body, error) {
-	order := archive.Order{Spans: s.Spans, Routes: map[int]archive.Route{}, Wanted: map[chunk.Name]bool{}, Thorough: req.Effort.Has(segment.Strong)}
+	order := archive.Order{Spans: s.Spans, Wanted: map[chunk.Name]bool{}, Thorough: req.Effort.Has(segment.Strong)}
 	order.Basic = req.Awaits == nil
-	for i, span := range s.Spans {
-		// This may wait for a whole file to be read, and so must hold nothing that other segments need.
-		if span.File.Long() || slices.ContainsFunc(span.Old, archive.File.Long) {
-			order.Routes[i] = r.routeOf(ctx, span)
-		}
-	}
 	for _, name := range s.Names {
 		order.Wanted[name] = true
 	}
 	if len(req.Encoders) > 0 {
-		order.Encoders = slices.DeleteFunc(slices.Clone(r.zstdEncoders()), func(e zstandard.Encoder) bool { return !slices.Contains(req.Encoders, e.ID) })
+		order.Encoders = slices.DeleteFunc(r.zstdEncoders(), func(e zstandard.Encoder) bool { return !slices.Contains(req.Encoders, e.ID) })
 	}
-	release, err := r.Mux.Memory.Line(budget.Opening).Acquire(ctx, "", openingCost(s))
+	routes, release, err := r.awaitOpening(ctx, s)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
+	order.Routes = routes
 	opened := r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), order)
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -108,6 +106,33 @@ func (r *Replicator) encodeOpened(ctx context.Context, s segment.Segment, req *s
 	return r.recoded(b) // That costs little beside the opening.
 }
 
+// awaitOpening returns the routes of a segment's long files, and takes the memory for opening it.
+func (r *Replicator) awaitOpening(ctx context.Context, s segment.Segment) (routes map[int]archive.Route, release func(), err error) {
+	// This may wait for a whole file to be read, and so must hold nothing that other segments need.
+	routes, weight := r.routesOf(ctx, s)
+	if free := r.Mux.Memory.Pool(budget.Routes).TryAcquire("", weight); free != nil {
+		defer free()
+	} else {
+		routes = nil
+	}
+	release, err = r.Mux.Memory.Line(budget.Opening).Acquire(ctx, "", openingCost(s))
+	if err == nil && routes == nil {
+		routes, _ = r.routesOf(ctx, s) // Their files have been read this far.
+	}
+	return routes, release, err
+}
+
+func (r *Replicator) routesOf(ctx context.Context, s segment.Segment) (routes map[int]archive.Route, weight int64) {
+	routes = map[int]archive.Route{}
+	for i, span := range s.Spans {
+		if span.File.Long() || slices.ContainsFunc(span.Old, archive.File.Long) {
+			routes[i] = r.routeOf(ctx, span)
+			weight += routes[i].Weight()
+		}
+	}
+	return routes, weight
+}
+
 func openingCost(s segment.Segment) int64 {
 	if s.Zstd {
 		return zstdBytes
@@ -117,10 +142,11 @@ func openingCost(s segment.Segment) int64 {
 
 // zstdEncoders returns those that this node can run.
 func (r *Replicator) zstdEncoders() []zstandard.Encoder {
-	if given := r.givenEncoders.Load(); given != nil {
-		return *given
+	all := r.givenEncoders.Load()
+	if all == nil {
+		all = new(zstandard.Encoders())
 	}
-	return zstandard.Encoders()
+	return slices.DeleteFunc(slices.Clone(*all), zstandard.Encoder.Dropped)
 }
 
 // routeOf has a span surveyed by the node of its file. If that fails, this one takes its place.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
@@ -80,7 +81,7 @@ func testBusyOpenersCostTimeButNoBytesAndHoldUpNothingElse(t *testing.T) {
 	if arrives(b, a.Save(ofHost("web", noise(1, 2)))); time.Since(began) > 3*time.Second {
 		t.Errorf("another host's snapshot took %v", time.Since(began))
 	}
-	time.Sleep(5 * time.Minute)
+	time.Sleep(20 * time.Second)
 	for _, free := range frees {
 		free()
 	}
@@ -90,6 +91,33 @@ func testBusyOpenersCostTimeButNoBytesAndHoldUpNothingElse(t *testing.T) {
 	}
 	if moved := received(t, b) - before; moved > int64(len(dump)/20) {
 		t.Errorf("a file of %d bytes took %d", len(dump), moved)
+	}
+}
+
+func TestAFileThatCannotBeOpenedInTimeCrossesWhole(t *testing.T) {
+	virtual.Test(t, testAFileThatCannotBeOpenedInTimeCrossesWhole)
+}
+
+func testAFileThatCannotBeOpenedInTimeCrossesWhole(t *testing.T) {
+	var nodes []*meshtest.Node
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Setup: func(_ *meshtest.Site, n *meshtest.Node) { nodes = append(nodes, n) }})
+	a, b := sites[0], sites[1]
+	rows := sample.Text(1, 3<<20)
+	arrives(b, a.Save(ofHost("db", fileOf(gzipped(rows)))))
+	for _, n := range nodes {
+		defer n.Replicator.OccupyOpeners()()
+	}
+	rows[0] = '#'
+	began, tonight := time.Now(), a.Save(ofHost("db", fileOf(gzipped(rows))))
+	arrives(b, tonight)
+	if took := time.Since(began); took > 40*time.Second {
+		t.Errorf("the dump took %v", took)
+	}
+	b.Restore(tonight)
+	for _, n := range nodes {
+		if _, waiting := n.Replicator.Mux.Memory.Line(budget.Opening).Load(); waiting > 0 {
+			t.Errorf("%d segments still wait to be opened", waiting)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -11,8 +12,13 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 )
 
+// maxPreparations bounds those that a node has yet to finish. Further segments go unopened.
+const maxPreparations = 1024
+
+var errTooManyPreparations = errors.New("too many segments wait to be opened")
+
 // preparations are the bodies that a node makes, or keeps, for sites that will ask again.
-// No timer ends the work, as long as a site still asks. Losing one costs only time.
+// The site that waits knows its links, and so decides when to ask for the chunks as they are. Losing one costs only time.
 type preparations struct {
 	memory *budget.Budget
 
@@ -41,6 +47,10 @@ func (r *Replicator) prepare(ctx context.Context, id segment.ID, w *waiter, pati
 	all := &r.preparations
 	all.mu.Lock()
 	p := all.byID[id]
+	if p == nil && all.unfinished >= maxPreparations {
+		all.mu.Unlock()
+		return nil, errTooManyPreparations
+	}
 	if p == nil {
 		work, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		p = &preparation{cancel: cancel, done: make(chan struct{})}
@@ -114,6 +124,15 @@ func (all *preparations) take(id segment.ID, w *waiter) *body {
 	}
 	all.served(id, p, w)
 	return p.body
+}
+
+// forgo takes a site off those that wait for a body. The work ends if that was the last.
+func (all *preparations) forgo(id segment.ID, site string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if p := all.byID[id]; p != nil && slices.ContainsFunc(p.waiters, func(w waiter) bool { return w.Site == site }) {
+		all.served(id, p, &waiter{Site: site})
+	}
 }
 
 func (all *preparations) served(id segment.ID, p *preparation, w *waiter) {

@@ -90,15 +90,26 @@ func (r *Replicator) foundFor(ctx context.Context, b *body, req *segmentRequest)
 		return nil
 	}
 	id := b.segment.ID()
-	found, _, _ := r.encodings.Do(string(id[:])+"search", func() (any, error) {
-		found, known := r.finder.recall(id)
-		if !known {
-			found = r.search(context.WithoutCancel(ctx), b, req.Site)
-			r.finder.note(id, found)
-		}
-		return found, nil
-	})
-	return found.([]chunk.Name)
+	b.memory.Retain() // The search may outlast the request.
+	result := make(chan []chunk.Name, 1)
+	go func() {
+		defer b.memory.Release()
+		found, _, _ := r.encodings.Do(string(id[:])+"search", func() (any, error) {
+			found, known := r.finder.recall(id)
+			if !known {
+				found = r.search(context.WithoutCancel(ctx), b, req.Site)
+				r.finder.note(id, found)
+			}
+			return found, nil
+		})
+		result <- found.([]chunk.Name)
+	}()
+	select {
+	case found := <-result:
+		return found
+	case <-time.After(foundWait):
+		return nil
+	}
 }
 
 func (f *finder) recall(id segment.ID) ([]chunk.Name, bool) {

@@ -44,7 +44,9 @@ func (d *director) startFetch(f schedule.Fetch) {
 		order.Snapshot = new(t.ID)
 	}
 	d.noteWork(time.Now()) // The work may have come since the last tick.
-	order.Effort = d.effort.on(f.From.Site)
+	if !f.Unopened {
+		order.Effort = d.effort.on(f.From.Site)
+	}
 	order.From.Ticket, order.From.PushRate = ticket(f.Ticket), d.pushRate(f.From.Site)
 	lookUp, alone := d.joinLookup(f, order), d.full
 	d.carry(f, func(ctx context.Context) {

@@ -11,6 +11,9 @@ const (
 	firstReminder, lastReminder = 10 * time.Second, 40 * time.Second
 	// PreparedFor is how long after the last request a sender must go on.
 	PreparedFor = 3 * lastReminder
+	// A segment is asked for unopened once it has been awaited for as long as the links would take to get to it and carry
+	// it whole, within these bounds. Below the first, the bytes that opening saves are worth more than the time.
+	leastAwaited, mostAwaited = 3 * firstReminder, 10 * time.Minute
 )
 
 // preparations are those of one transfer.
@@ -32,13 +35,18 @@ func (s *Scheduler) Postpone(now time.Time, seg *Segment) {
 	t.moved, t.stuck = now, false
 	t.preparations.bytes += int64(seg.Size)
 	seg.state = preparing
+	if seg.postponed == 0 {
+		seg.awaited = now
+	}
 	if seg.postponed++; seg.announced {
 		s.prepared(seg)
 		return
 	}
 	times := seg.postponed
-	s.at(now.Add(min(firstReminder<<min(times-1, 8), lastReminder)), func(time.Time) {
+	s.at(now.Add(min(firstReminder<<min(times-1, 8), lastReminder)), func(now time.Time) {
 		if seg.state == preparing && seg.postponed == times {
+			sending := TimeFor(s.Owed()+t.preparations.bytes, s.Capacity())
+			seg.Unopened = now.Sub(seg.awaited) >= min(max(sending, leastAwaited), mostAwaited)
 			s.prepared(seg)
 		}
 	})

@@ -62,6 +62,8 @@ type Segment struct {
 	// that could not be unpacked, for which its bases may be to blame.
 	Failures int
 	Plain    bool
+	// Unopened says that its sender has taken too long to open its files.
+	Unopened bool
 
 	state   state
 	page    int
@@ -81,6 +83,8 @@ type Segment struct {
 	// postponed counts the times that its sender was preparing it. announced says that a body is ready although it still moves.
 	postponed int
 	announced bool
+	// awaited is when it was first postponed.
+	awaited time.Time
 	// leastMark is the least of its marks, once they have been read.
 	leastMark uint64
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/zstandard"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 )
@@ -42,6 +43,7 @@ type Reporter struct {
 func (r *Reporter) Serve(mux *rpc.Mux) {
 	askVersion.Handle(mux, func(context.Context, *rpc.Empty) (*string, error) { return &r.Version, nil })
 	askMemory.Handle(mux, func(context.Context, *rpc.Empty) (*api.MemoryStatus, error) { return r.memory(), nil })
+	askDropped.Handle(mux, func(context.Context, *rpc.Empty) (*[]string, error) { return new(zstandard.DroppedPrograms()), nil })
 	r.mux = mux
 	askRefusal.Handle(mux, r.refusal)
 	api.Status.Handle(mux, r.answer)
