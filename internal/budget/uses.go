@@ -22,6 +22,7 @@ const (
 	LargeCalls
 	Reports
 	Trials
+	Bases
 	Expanding
 	S3Reading
 	S3Writing
@@ -32,6 +33,7 @@ const (
 
 	SlowRequests
 	Replies
+	Aside
 	S3Requests
 	S3WritingAhead
 	S3ReadingAhead
@@ -94,7 +96,9 @@ var uses = [useCount]terms{
 	// These spare a slow host's bytes the way through the spool.
 	SlowRequests: {"calls", background, 8 * mib, 128 * mib, 0},
 	Replies:      {"calls", background, 16 * mib, 128 * mib, 0},
+	Aside:        {"calls", background, 4 * mib, 256 * mib, 0}, // the requests of calls that wait for another site
 
+	Bases:     {"ingest", foreground, 8 * mib, 192 * mib, 96 * mib},   // the old chunks that hosts' patches build on
 	Expanding: {"ingest", foreground, 16 * mib, 64 * mib, 0},          // the bytes by which uploads have grown
 	Packing:   {"ingest", foreground, 64 * mib, 256 * mib, 256 * mib}, // packs that are being filled and written
 

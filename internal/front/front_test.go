@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/front"
@@ -211,6 +212,8 @@ func TestAClockYearsAheadDecidesNeitherLatestNorShrunken(t *testing.T) {
 
 // unmetered lets every backup through.
 type unmetered struct{}
+
+func (unmetered) AskElsewhere(context.Context, string, []chunk.Name) *usage.Answers { return nil }
 
 func (unmetered) MayRefuse(context.Context, string) bool     { return false }
 func (unmetered) HasQuota(string) bool                       { return false }

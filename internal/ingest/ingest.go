@@ -44,6 +44,7 @@ type Config struct {
 type Meter interface {
 	HasQuota(host string) bool
 	MayRefuse(ctx context.Context, host string) bool
+	AskElsewhere(ctx context.Context, host string, names []chunk.Name) *usage.Answers
 	Charge(context.Context, usage.Upload) error
 	ChargeOffers(context.Context, usage.Backup)
 	Settle(context.Context, usage.Ending) (record.Added, error)

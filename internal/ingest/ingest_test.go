@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/ingest"
@@ -59,6 +60,8 @@ func testABackupNeedsNoCallerAndReachesNoOtherHostsData(t *testing.T) {
 }
 
 type unmetered struct{}
+
+func (unmetered) AskElsewhere(context.Context, string, []chunk.Name) *usage.Answers { return nil }
 
 func (unmetered) MayRefuse(context.Context, string) bool          { return false }
 func (unmetered) HasQuota(string) bool                            { return false }

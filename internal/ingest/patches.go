@@ -42,7 +42,8 @@ func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, e
 			own = append(own, name)
 		}
 	}
-	if release, err = in.Store.Memory.Line(budget.Expanding).Acquire(ctx, "", api.MaxBaseBytes); err != nil {
+	release, err = in.Store.Memory.Line(budget.Bases).Acquire(ctx, host, min(int64(len(own))*chunk.MaxSize, api.MaxBaseBytes))
+	if err != nil {
 		return nil, nil, err
 	}
 	const batch = 64

@@ -24,6 +24,7 @@ const runGrowth = 2 << 20
 // Upload stores what is new to the site, and offers it to the others meanwhile. Its reply is
 // the same whether or not the site had the chunks, and comes about as late.
 func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.UploadResponse, error) {
+	elsewhere := in.Meter.AskElsewhere(ctx, req.Host, req.Names[:min(len(req.Names), api.MaxNames)]) // No line is held yet.
 	if len(req.Patched) > 0 {
 		whole, err := in.applyPatches(ctx, req)
 		if err != nil {
@@ -38,7 +39,7 @@ func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.Upl
 	if err := in.Store.Writer.Pace(ctx); err != nil {
 		return nil, err
 	}
-	release, err := in.Store.Memory.Line(budget.Expanding).Acquire(ctx, "", int64(growth)) // It waits while it is still compressed.
+	release, err := in.Store.Memory.Line(budget.Expanding).Acquire(ctx, req.Host, int64(growth)) // It waits while it is still compressed.
 	if err != nil {
 		return nil, err
 	}
@@ -60,6 +61,7 @@ func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.Upl
 	sent := len(req.Bytes())
 	size := usage.Upload{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth), Names: sumOf(req.Names)}
 	size.Chunks, size.NewChunks = uint64(len(req.Names)), uint64(len(block.Names(lacking)))
+	size.Asked = elsewhere
 	bill := &bill{meter: in.Meter, inAdvance: in.Meter.MayRefuse(ctx, req.Host)}
 	defer bill.wait() //nolint:errcheck // It is checked before any receipt.
 	staged, err := in.store(ctx, req, bill, size, blocks, lacking)
@@ -94,7 +96,8 @@ func (in *Service) store(ctx context.Context, req *api.UploadRequest, bill *bill
 	var edits []block.Block
 	if len(raw) > 0 {
 		edits = in.Replicator.Offer(ctx, req.Host, req.Key, raw, in.provenHints(ctx, req))
-		if err := bill.add(ctx, usage.Upload{Backup: size.Backup, Added: uint64(encodedSize(edits)), Names: size.Names}); err != nil {
+		more := usage.Upload{Backup: size.Backup, Added: uint64(encodedSize(edits)), Names: size.Names, Asked: size.Asked}
+		if err := bill.add(ctx, more); err != nil {
 			return nil, err
 		}
 	}

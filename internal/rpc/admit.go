@@ -96,6 +96,34 @@ func (t *ticket) moveTo(pool budget.Pool, bytes int64) bool {
 	return true
 }
 
+type asideKey struct{}
+
+// Aside calls wait, which waits for another site. Meanwhile the call that ctx serves leaves its line to others, and counts
+// only its request, in a pool. It then waits its turn again. So the handler must have no other line, and no use yet for its Reserve.
+func Aside(ctx context.Context, wait func()) {
+	if stepAside, ok := ctx.Value(asideKey{}).(func(func())); ok {
+		stepAside(wait)
+	} else {
+		wait()
+	}
+}
+
+// work waits for the turn of a call whose request has that size, and returns the context for its handler.
+func (t *ticket) work(ctx context.Context, line *budget.Line, pool budget.Pool, cost, size int64) (context.Context, error) {
+	enter := func() error {
+		err := t.enter(ctx, line, cost)
+		t.leave(1)
+		return err
+	}
+	return context.WithValue(ctx, asideKey{}, func(wait func()) {
+		left := t.moveTo(pool, callOverhead+size)
+		wait()
+		if left {
+			_ = enter() // The handler learns soon enough that its caller has gone.
+		}
+	}), enter()
+}
+
 // leave gives up all but the last keep stages.
 func (t *ticket) leave(keep int) {
 	for len(t.releases) > keep {

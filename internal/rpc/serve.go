@@ -12,7 +12,7 @@ import (
 
 // serveNode runs a call of a node.
 func (m *Mux) serveNode(ctx context.Context, r *route, c call, t *ticket, outcome *Outcome) error {
-	ctx = budget.InAnyOrder(ctx)
+	ctx = context.WithValue(budget.InAnyOrder(ctx), asideKey{}, nil) // A node's call to itself has its caller's context.
 	if err := t.enter(ctx, r.nodes.receiving, c.size); err != nil {
 		return err
 	}
@@ -60,14 +60,11 @@ func (m *Mux) serveClient(ctx context.Context, r *route, s *session, t *ticket, 
 	if items > maxItems {
 		return Errorf(Invalid, "a request may hold at most %d values", maxItems)
 	}
-	keep := 0
-	if cost := r.cost(s.conn.peer, size, items); cost > smallCall && !r.parks {
-		if err := t.enter(ctx, r.clients.working, cost); err != nil {
-			return err
-		}
-		keep = 1
+	if cost := r.cost(s.conn.peer, size, items); cost <= smallCall || r.parks {
+		t.leave(0)
+	} else if ctx, err = t.work(ctx, r.clients.working, m.Memory.Pool(budget.Aside), cost, size); err != nil {
+		return err
 	}
-	t.leave(keep)
 	if r.parks {
 		s.park()
 	} else {

@@ -228,3 +228,27 @@ func TestAHandlerThatTakesLinesOutOfOrderFailsItsTest(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsThatWaitForAnotherSiteLeaveTheirLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, began := servePipes(t), time.Now()
+		runs := Method[Empty, Empty]{Path: "/runs", Allow: Admins, Reserve: 32 << 20}
+		runs.Handle(n.Mux, func(ctx context.Context, _ *Empty) (*Empty, error) {
+			Aside(ctx, func() { time.Sleep(5 * time.Second) })
+			if running, _ := n.Memory.Line(budget.Reports).Load(); running == 0 {
+				t.Error("a call went on without its memory")
+			}
+			return nil, nil
+		})
+		var calls sync.WaitGroup
+		for range 50 {
+			c := n.connectAs(t, trust.Admin, "monitor")
+			calls.Go(func() { callWhole(t, c, runs.Path, &Empty{}) })
+		}
+		calls.Wait()
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("they took %v", took)
+		}
+		expectNothingHeld(t, n)
+	})
+}

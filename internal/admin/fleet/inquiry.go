@@ -110,7 +110,12 @@ func (s *Service) otherSites(r kv.Reader) []members.Member {
 }
 
 // askMesh asks every node of every site.
-func (s *Service) askMesh(ctx context.Context, q inquiry) hearsay {
+func (s *Service) askMesh(ctx context.Context, q inquiry) (heard hearsay) {
+	rpc.Aside(ctx, func() { heard = s.askSites(ctx, q) })
+	return heard
+}
+
+func (s *Service) askSites(ctx context.Context, q inquiry) hearsay {
 	var sites []members.Member
 	s.Group.Look(func(r kv.Reader) { sites = s.otherSites(r) })
 	ctx, cancel := context.WithTimeout(ctx, sitePatience)

@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -62,7 +63,7 @@ func (s sample) join(other sample) {
 }
 
 func (s *Service) serveSamples(ctx context.Context, req *sampleRequest) (*[]sample, error) {
-	ctx, cancel := context.WithTimeout(ctx, samplePatience)
+	ctx, cancel := context.WithTimeout(keeper.InBackground(ctx), samplePatience)
 	defer cancel()
 	samples := make([]sample, len(req.Groups))
 	for i, group := range req.Groups {

@@ -66,41 +66,64 @@ func (s *Service) arrears(host string) (a arrears) {
 	return a
 }
 
-// discount notes how much of an upload is not new to the mesh. If no holder of a snapshot can say, a site that is rebuilding
-// presumes that the host has not changed. No other does, since a host can choose its site, and the size that it reports.
-func (s *Service) discount(ctx context.Context, u *Upload) {
-	if u.Host == "" {
-		return
+// Answers are what other sites have said of an upload's chunks.
+type Answers struct {
+	// behind says that the site lacks snapshots of the host, and held has the chunks that a site with one of them has.
+	behind bool
+	held   map[chunk.Name]bool
+	// presume is for Upload.Presume.
+	presume uint64
+}
+
+// AskElsewhere may wait for other sites, so its caller must hold no memory that others wait for. See rpc.Aside.
+//
+// If no holder of a snapshot can say, a site that is rebuilding presumes that the host has not changed.
+// No other does, since a host can choose its site, and the size that it reports.
+func (s *Service) AskElsewhere(ctx context.Context, host string, names []chunk.Name) *Answers {
+	if host == "" {
+		return &Answers{}
 	}
-	owed := s.arrears(u.Host)
-	u.Behind = len(owed.sites) > 0
-	if !u.Behind || len(u.Lacking) == 0 {
-		return
+	owed := s.arrears(host)
+	all := &Answers{behind: len(owed.sites) > 0}
+	if !all.behind || len(names) == 0 {
+		return all
 	}
-	names := block.Names(u.Lacking)
-	answers := gossip.Poll(ctx, s.panel, func(site string) bool { return slices.Contains(owed.sites, site) }, holdsMethod, &names)
-	held := make([]bool, len(names))
+	var answers map[string]*[]bool
+	rpc.Aside(ctx, func() {
+		answers = gossip.Poll(ctx, s.panel, func(site string) bool { return slices.Contains(owed.sites, site) }, holdsMethod, &names)
+	})
+	all.held = map[chunk.Name]bool{}
 	for _, answer := range answers {
-		for i := range min(len(*answer), len(held)) {
-			held[i] = held[i] || (*answer)[i]
+		for i := range min(len(*answer), len(names)) {
+			all.held[names[i]] = all.held[names[i]] || (*answer)[i]
 		}
 	}
-	u.Elsewhere = min(encodedPart(u.Lacking, held), u.Added)
 	if owed.stage != rebuild.Whole {
-		u.Presume = owed.largestUnheard(answers)
+		all.presume = owed.largestUnheard(answers)
+	}
+	return all
+}
+
+// discount notes how much of an upload is not new to the mesh.
+func (s *Service) discount(ctx context.Context, u *Upload) {
+	if u.Asked == nil {
+		u.Asked = s.AskElsewhere(ctx, u.Host, block.Names(u.Lacking))
+	}
+	u.Behind = u.Asked.behind
+	if len(u.Lacking) > 0 {
+		u.Elsewhere, u.Presume = min(encodedPart(u.Lacking, u.Asked.held), u.Added), u.Asked.presume
 	}
 }
 
 // encodedPart returns the share of the blocks' encoded size that falls to the chosen chunks.
-func encodedPart(blocks []block.Block, chosen []bool) (bytes uint64) {
+func encodedPart(blocks []block.Block, chosen map[chunk.Name]bool) (bytes uint64) {
 	for _, b := range blocks {
 		var plain uint64
-		for i, c := range b.Chunks {
-			if chosen[i] {
+		for _, c := range b.Chunks {
+			if chosen[c.Name] {
 				plain += uint64(len(c.Data))
 			}
 		}
-		chosen = chosen[len(b.Chunks):]
 		bytes += uint64(len(b.Encoded)) * plain / uint64(max(b.Size(), 1))
 	}
 	return bytes

@@ -70,6 +70,8 @@ type Upload struct {
 	Names chunk.Name
 	// Lacking is what Added measures. It stays at the node that took the upload.
 	Lacking []block.Block `cbor:"-"`
+	// Asked stays there too. If it is nil, Charge asks.
+	Asked *Answers `cbor:"-"`
 	// Charge sets these. Elsewhere is the part of Added that other sites have, and Presume
 	// how much of the whole backup they are taken to have if they can't be asked.
 	Elsewhere, Presume uint64

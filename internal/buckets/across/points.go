@@ -55,8 +55,8 @@ func (s *Service) makePoint(ctx context.Context, req *api.NamedBucket) (*rpc.Emp
 	if err != nil {
 		return nil, err
 	}
-	for { // The leader may seal the same writes meanwhile.
-		if err = s.Buckets.Seal(ctx, id); rpc.CodeOf(err) != rpc.CodeOf(journal.ErrMoved) {
+	for range pointTries { // The leader may seal the same writes meanwhile. No point is listed yet, so the client may repeat a Busy call.
+		if err = s.Buckets.Seal(ctx, id); rpc.CodeOf(err) != rpc.Busy {
 			break
 		}
 	}

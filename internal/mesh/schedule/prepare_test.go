@@ -22,7 +22,7 @@ type opener struct {
 func (o *opener) postpones(m *mesh, s *site, f Fetch) bool {
 	const wait = 500 * time.Millisecond
 	id, from := f.ID, f.From.Site
-	if !f.Segment.Segment.MayOpen() {
+	if !f.Segment.Segment.MayOpen() || f.Unopened {
 		return false
 	}
 	if _, asked := o.ready[id]; !asked {
@@ -63,4 +63,36 @@ func TestALinkCarriesOtherWorkWhileALongFileIsOpened(t *testing.T) {
 			t.Errorf("%s: the sender had %v of work before it", name, m.opener.longest)
 		}
 	}
+}
+
+func TestASegmentIsAskedForUnopenedOnceSendingWouldHaveBeenQuicker(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		mbit    float64
+		opening time.Duration
+		opened  bool
+	}{
+		"a quick link, and an opener that hangs": {80, time.Hour, false},
+		"a quick link, and a busy opener":        {80, 25 * time.Second, true},
+		"a slow link, and a very busy opener":    {0.5, 3 * time.Minute, true},
+		"a slow link, and an opener that hangs":  {0.5, time.Hour, false},
+	} {
+		m := newMesh(t, 2)
+		m.setRate(0, 1, c.mbit)
+		m.finish(m.saveAndPublish(0, "first", m.data(4*mib)))
+		m.opener = &opener{each: c.opening, ready: map[segment.ID]time.Time{}}
+		parts := m.data(mib)
+		parts[0].Size, parts[0].Exact = 16*mib, false
+		parts[0].Segment.Spans = []files.Span{{File: files.File{Size: 16 * mib}, Old: make([]files.File, 1)}}
+		took := m.finish(m.saveAndPublish(0, "db", parts))
+		if opened := took >= c.opening; opened != c.opened || took > mostAwaited {
+			t.Errorf("%s: it took %v", name, took)
+		}
+	}
+}
+
+func (m *mesh) saveAndPublish(site int, host string, parts []part) *snapshot {
+	s := m.save(site, host, parts)
+	m.publish(s)
+	return s
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/browse"
@@ -22,7 +23,7 @@ import (
 )
 
 const (
-	// Lanes is how many searches a node runs at once. Others wait their turn.
+	// Lanes is how many searches a node runs at once. Others wait, and their callers take turns.
 	Lanes = 2
 	// replyBytes bounds a reply.
 	replyBytes = 4 << 20
@@ -42,12 +43,12 @@ type Service struct {
 	// Busy reports whether the site serves a backup, a restore or a transfer.
 	Busy func() bool
 
-	lanes chan struct{}
+	lanes *budget.Line
 }
 
 // Serve adds api.Search to mux.
 func (s *Service) Serve(mux *rpc.Mux) {
-	s.lanes = make(chan struct{}, Lanes)
+	s.lanes = budget.Apart(Lanes, 0)
 	api.Search.Handle(mux, s.Search)
 }
 
@@ -62,12 +63,11 @@ func (s *Service) Search(ctx context.Context, req *api.SearchRequest) (*api.Sear
 			return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 		}
 	}
-	select {
-	case s.lanes <- struct{}{}:
-		defer func() { <-s.lanes }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	leave, err := s.lanes.Acquire(ctx, rpc.Caller(ctx).String(), 1)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Busy, "the node is busy: %w", err)
 	}
+	defer leave()
 	resp, room, nodes := &api.SearchResponse{}, replyBytes, &yielding{Service: s, since: time.Now()}
 	for _, id := range req.Snapshots {
 		result, err := s.searchOne(ctx, &finder, nodes, id, &room)

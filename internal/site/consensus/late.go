@@ -17,6 +17,9 @@ import (
 // one answers at once, and a dead one can't. See journal/late-requests.md.
 
 // errLate refuses a command whose objects have changed since its caller was last heard. It had no effect.
+// lateTries is how often a change is proposed while its objects keep changing. Its caller then pauses, and repeats it.
+const lateTries = 16
+
 var errLate = errors.New("the object has changed since the caller was last heard")
 
 // sighting is what an entry says of its rpc.Change. It has no slots if there is none.
@@ -42,7 +45,7 @@ func (g *Group) propose(ctx context.Context, kind string, body []byte) (any, err
 		return o.result, err
 	}
 	s := sighting{changes.SlotsOf(call.Objects...), call.Seen.Load()}
-	for {
+	for range lateTries {
 		var late bool
 		var now uint64
 		g.Look(func(r kv.Reader) { late, now = s.seen == 0 || s.isLate(r), changes.Position(r) })
@@ -61,6 +64,7 @@ func (g *Group) propose(ctx context.Context, kind string, body []byte) (any, err
 		call.Seen.Store(max(s.seen, o.seen))
 		return o.result, err
 	}
+	return nil, rpc.Errorf(rpc.Busy, "others keep changing what this call changes")
 }
 
 // Announce is for a change that is made outside the log. It records that the objects of the call which
