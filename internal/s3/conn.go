@@ -125,7 +125,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.sending = true
 	n, err := c.await(c.control.SetReadDeadline, c.body.Read, p)
 	switch {
-	case err == nil || err == io.EOF:
+	case err == nil || err == io.EOF: //nolint:errorlint // A reader never wraps it.
 		// The time that the store takes does not count against the client.
 		_ = c.control.SetReadDeadline(time.Time{})
 		if c.readErr = err; err != nil && c.onEnd != nil {

@@ -109,6 +109,7 @@ func testAFileThatCannotBeOpenedInTimeCrossesWhole(t *testing.T) {
 	}
 	rows[0] = '#'
 	began, tonight := time.Now(), a.Save(ofHost("db", fileOf(gzipped(rows))))
+	time.Sleep(20 * time.Second) // arrives has no more patience than the site.
 	arrives(b, tonight)
 	if took := time.Since(began); took > 40*time.Second {
 		t.Errorf("the dump took %v", took)
