@@ -29,7 +29,7 @@ Only the last was built. The figures of the others are arithmetic, for 500 hosts
 5. **Each kind of call has lines of its own:** transfers, other large requests such as commits, reports, and test restores. A method with a `Reserve` is a report unless it says otherwise, so a new one can't stop backups. Reports and tests are background work to the budget.
 6. **A small call has no line.** A connection has one call at a time, and connections are bounded and measured.
 
-All of it is in `rpc/transit.go` and `rpc/admit.go`. A handler has nothing to remember.
+All of it is in `rpc/transit.go` and `rpc/admit.go`. A handler has nothing to remember, unless it waits for another site: it does that in `rpc.Aside`, which moves its call to a pool meanwhile. That can't be left to the client of the other site, since only the handler knows that it holds no later line.
 
 ## Why it can't deadlock
 
@@ -37,8 +37,8 @@ The order of the lines is that of their declaration in `budget/uses.go`:
 
 1. `Receiving`, `LargeRequests`, `ReportRequests`, `TrialRequests`: a request's bytes.
 2. `Working`, `LargeCalls`, `Reports`, `Trials`: its handler.
-3. `Expanding`.
-4. `S3Reading`, `S3Writing`, `Opening`, `Closing`.
+3. `Bases`, `Expanding`.
+4. `S3Reading`, `S3Writing`, `Opening`, `Closing`, `Surveying`.
 5. `Packing`, which the writer gives back without needing anything.
 
 Work asks for all that it needs of a line at once, and only for a line after all that it holds. Each line has a floor that admits a request however large it is. So whoever holds the last line that anybody holds waits for no memory, and ends. By induction all do.

@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/rpc/spool"
 	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/test/openbug"
 )
 
 const transferBytes = 2 << 20
@@ -162,6 +163,8 @@ func TestWithoutRoomInTheSpoolSlowHostsAllFinishAndSmallCallsPass(t *testing.T) 
 		if _, waiting := n.Load(); waiting == 0 || time.Since(began) > 0 {
 			t.Errorf("beside %d waiting calls, a small one took %v", waiting, time.Since(began))
 		}
+		callWhole(t, n.connect(t, "quick"), testUpload.Path, &Bulk{Parts: [][]byte{data}})
+		openbug.Report(t, true, time.Since(began) > 0, "another host's upload waited for %v", time.Since(began))
 		if failed := failures(); failed > 0 {
 			t.Errorf("%d slow transfers failed", failed)
 		}
