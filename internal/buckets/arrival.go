@@ -2,8 +2,8 @@ package buckets
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -46,9 +46,24 @@ type position struct {
 	Seen journal.Seen
 	// Queued is the key for which the call has been given a turn, if any.
 	Queued keyHash `cbor:",omitzero"`
+	// Time ranks what it writes. It is by the leader's clock, less the time for which the call is sure to have been held up.
+	Time time.Time `cbor:",omitzero"`
+	// After is the age of the term. If the call may have been held up, its client may have left up to Doubt before. See bucket.Delay.
+	After, Doubt time.Duration `cbor:",omitzero"`
+	InBody       bool          `cbor:",omitzero"`
 
 	// waits says that the turn had yet to begin.
 	waits bool
+}
+
+// add gives a position that has just come the delay of its call.
+func (p *position) add(delay bucket.Delay) {
+	if p.Time.IsZero() { // The leader has release 0.6.
+		return
+	}
+	if p.Time = p.Time.Add(-delay.Sure); !delay.Left.IsZero() {
+		p.Doubt, p.InBody = time.Since(delay.Left), delay.InBody
+	}
 }
 
 func (s *Store) servePosition(ctx context.Context, req *arrivals) (*positions, error) {
@@ -56,7 +71,7 @@ func (s *Store) servePosition(ctx context.Context, req *arrivals) (*positions, e
 	if t == nil || t.ctx.Err() != nil {
 		return nil, consensus.ErrNotLeading
 	}
-	p := &positions{First: position{Term: t.id}}
+	p := &positions{First: position{Term: t.id, Time: s.now(), After: t.age()}}
 	s.Group.Look(func(r kv.Reader) {
 		h := journal.Load(r, req.Bucket)
 		if p.First.Seen = h.Seen(r); h.Settings.Versioning != "" {
@@ -76,8 +91,9 @@ func (s *Store) servePosition(ctx context.Context, req *arrivals) (*positions, e
 // arrival is a request that will get a position.
 type arrival struct {
 	client context.Context //nolint:containedctx // It says whether the client has left.
-	// ask has the leader asked, unless it has been.
-	ask func()
+	// asked says that the leader has been asked, as ask has it.
+	asked atomic.Bool
+	ask   func(bucket.Delay)
 	// position and err are set before answered is closed.
 	answered chan struct{}
 	position position
@@ -89,17 +105,21 @@ type arrival struct {
 type arrivalKey struct{}
 
 // Expect implements bucket.Expecter. The leader is asked while the request's bytes are still being stored.
-func (s *Store) Expect(ctx context.Context, id bucket.ID, key string) (_ context.Context, arrived func()) {
+func (s *Store) Expect(ctx context.Context, id bucket.ID, key string) (_ context.Context, arrived func(bucket.Delay)) {
 	a := &arrival{client: ctx, answered: make(chan struct{})}
 	ctx = s.unlessStranded(ctx)
-	a.ask = sync.OnceFunc(func() {
+	a.ask = func(delay bucket.Delay) {
+		if a.asked.Swap(true) {
+			return
+		}
 		go func() {
 			a.position, a.err = s.arrive(id, key)
+			a.position.add(delay)
 			if close(a.answered); a.position.Queued != 0 {
 				s.keepTurn(ctx, id, a)
 			}
 		}()
-	})
+	}
 	return context.WithValue(ctx, arrivalKey{}, a), a.ask
 }
 
@@ -109,13 +129,23 @@ func (s *Store) arrivalOf(ctx context.Context, id bucket.ID) (*arrival, error) {
 		ctx, _ = s.Expect(ctx, id, "")
 	}
 	a := ctx.Value(arrivalKey{}).(*arrival)
-	a.ask()
+	a.ask(bucket.Delay{})
 	select {
 	case <-a.answered:
 		return a, a.err
 	case <-ctx.Done():
 		return nil, gaveUp(ctx)
 	}
+}
+
+// arrivedAt returns the Time of the position of the request which ctx serves, if all of that has arrived. It is zero otherwise.
+func (s *Store) arrivedAt(ctx context.Context, id bucket.ID) time.Time {
+	if a, expected := ctx.Value(arrivalKey{}).(*arrival); expected && a.asked.Load() {
+		if _, err := s.arrivalOf(ctx, id); err == nil { // Otherwise its change fails.
+			return a.position.Time
+		}
+	}
+	return time.Time{}
 }
 
 // question is one call's share in a question to the leader.

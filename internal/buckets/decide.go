@@ -232,7 +232,7 @@ func (s *Store) decide(r kv.Reader, ref *referee, now lockclock.Reading, longest
 			return bucket.Edit{RemoveBucket: true}, nil
 		})
 	}
-	v.stamp = bucket.Stamp{Time: now.Clock, Write: draft.NextWrite()}
+	v.stamp = bucket.Stamp{Time: now.Clock, Arrived: at.Time, Write: draft.NextWrite()}
 	v.running, v.info.LongestLock = now.Running, min(v.info.LongestLock, longestLock)
 	edit, err := bucket.Decide(v, change)
 	if err != nil {

@@ -18,22 +18,29 @@ import (
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-// giveTo sets a rule at s that makes another site, or s, the only keeper.
-func (s site) giveTo(keeper site) {
+// giveTo sets a rule at s that makes some sites the only keepers.
+func (s site) giveTo(keepers ...site) {
 	s.t.Helper()
-	rule := members.Rule{Name: members.DefaultRule, Sites: []string{keeper.Catalog.Site}, Copies: 1, Recent: 1}
+	rule := members.Rule{Name: members.DefaultRule, Copies: len(keepers), Recent: 1}
+	for _, keeper := range keepers {
+		rule.Sites = append(rule.Sites, keeper.Catalog.Site)
+	}
 	s.must(s.Lead().Gossip.Assign(s.t.Context(), rule.Assignment()))
+}
+
+// awaitRules waits until a rule can be set.
+func (s site) awaitRules() {
+	s.Eventually("format 6", func() (on bool) {
+		s.Lead().Group.Look(func(r kv.Reader) { on = formats.BetweenSites(r) >= 6 })
+		return on
+	})
 }
 
 // startForRules is startTwo once a rule can be set.
 func startForRules(t *testing.T) (a, b site, m *gossiptest.Mesh) {
 	a, b, m = startTwo(t)
-	for _, s := range []site{a, b} {
-		s.Eventually("format 6", func() (on bool) {
-			s.Lead().Group.Look(func(r kv.Reader) { on = formats.BetweenSites(r) >= 6 })
-			return on
-		})
-	}
+	a.awaitRules()
+	b.awaitRules()
 	return a, b, m
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"sync"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -34,6 +35,8 @@ type target struct {
 	bucket      bucket.ID
 	key, upload string
 	part        int
+	// refusedBody is set only in the name of a refusal, which has a mark too. It is the ETag of the refused bytes.
+	refusedBody string
 }
 
 func (t target) object() object {
@@ -48,7 +51,7 @@ func (t target) inState() rpc.Object {
 // target returns what the order changes, unless that is nothing which it could undo.
 func (o *order) target(id bucket.ID) (_ target, ok bool) {
 	if o.PutPart != nil {
-		return target{id, o.PutPart.Key, o.PutPart.Part.UploadID, o.PutPart.Part.Number}, true
+		return target{bucket: id, key: o.PutPart.Key, upload: o.PutPart.Part.UploadID, part: o.PutPart.Part.Number}, true
 	}
 	_, at := o.change()
 	return target{bucket: id, key: at.Key}, o.BeginUpload == nil && o.AbortUpload == nil
@@ -68,22 +71,26 @@ func (o *order) deletesOneVersion() bool {
 }
 
 // mark has the highest numbers of the calls that have changed an object, and of those that have replaced it.
-type mark struct{ changed, replaced uint64 }
+type mark struct {
+	changed, replaced uint64
+	// at is the age of the term at its last change.
+	at time.Duration
+}
 
 func (m mark) with(other mark) mark {
-	return mark{max(m.changed, other.changed), max(m.replaced, other.replaced)}
+	return mark{max(m.changed, other.changed), max(m.replaced, other.replaced), max(m.at, other.at)}
 }
 
 // marks are a leader's memory of the changes in its term. The zero value has none.
 type marks struct {
 	mu         sync.Mutex
 	fresh, old map[object]mark
-	// highest is the highest number in any mark, inOld that in old, and forgotten that in the marks which have been dropped.
-	highest, inOld, forgotten uint64
+	// highest joins all marks, inOld those in old, and forgotten those which have been dropped.
+	highest, inOld, forgotten mark
 }
 
-// of returns an object's mark, and the number up to which that may be incomplete.
-func (ms *marks) of(o object) (_ mark, forgotten uint64) {
+// of returns an object's mark, and the mark up to which that may be incomplete.
+func (ms *marks) of(o object) (_, forgotten mark) {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	return ms.fresh[o].with(ms.old[o]), ms.forgotten
@@ -100,7 +107,7 @@ func (ms *marks) add(made map[object]mark, applied bool, limit int) {
 		if !applied {
 			m.replaced = 0
 		}
-		ms.fresh[o], ms.highest = ms.fresh[o].with(m), max(ms.highest, m.changed)
+		ms.fresh[o], ms.highest = ms.fresh[o].with(m), ms.highest.with(m)
 	}
 }
 
@@ -132,6 +139,9 @@ func (r *referee) judge(o *order, at position, info bucket.Info) (earlier bool, 
 	if !ok || at.Number == 0 || o.deletesOneVersion() {
 		return false, nil
 	}
+	if err := r.judgeDelay(o, at, t); err != nil {
+		return false, err
+	}
 	last, forgotten := r.term.marks.of(t.object())
 	last = last.with(r.drafted[t.object()])
 	if at.Term != r.term.id { // Every mark may be of a later arrival, and none is sure to be.
@@ -140,13 +150,13 @@ func (r *referee) judge(o *order, at position, info bucket.Info) (earlier bool, 
 	switch {
 	case last.replaced > at.Number && o.replaces(info):
 		return true, nil
-	case last.changed > at.Number, at.Number <= forgotten && r.draft.TracelessSince(at.Seen, t.inState()):
+	case last.changed > at.Number, at.Number <= forgotten.changed && r.draft.TracelessSince(at.Seen, t.inState()):
 		return false, errOvertaken
 	case o.PutPart != nil: // No write in the bucket is a part.
 		return false, nil
 	}
 	_, place := o.change()
-	changed, err := r.draft.ChangedSince(at.Seen, place, at.Number <= forgotten)
+	changed, err := r.draft.ChangedSince(at.Seen, place, at.Number <= forgotten.changed)
 	if changed {
 		return false, errOvertaken
 	}
@@ -162,7 +172,7 @@ func (r *referee) note(o *order, at position, info bucket.Info, made bucket.Edit
 	if made.Add == nil && made.Remove == nil && made.Relock == nil && made.Settings == nil {
 		r.draft.NoteTraceless(t.inState())
 	}
-	m := mark{changed: at.Number}
+	m := mark{changed: at.Number, at: r.term.age()}
 	if at.Number == 0 || at.Term != r.term.id {
 		m.changed = r.term.numbered.Add(1)
 	} else if o.replaces(info) {

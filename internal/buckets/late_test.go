@@ -94,11 +94,7 @@ func TestAWriteUndoesNoneThatArrivedAfterIt(t *testing.T) {
 			return w(s, n)
 		}
 	}
-	elect := func(s site) {
-		old := s.Lead()
-		old.Group.Resign(s.t.Context())
-		s.Eventually("another leader", func() bool { return s.Lead().Name != old.Name })
-	}
+	elect := site.elect
 	forget := func(s site) {
 		for i := range 8 {
 			s.putAtLeader(fmt.Sprint("other", i), nil)
@@ -244,7 +240,7 @@ func TestAWriteWhoseClientLeftBeforeItHadAPositionIsWithdrawn(t *testing.T) {
 		client, arrived := s.Follower().Buckets.Expect(leaving{t.Context(), &hungUp}, id, "k")
 		hungUp.Store(true)
 		s.putAtLeader("k", []byte("later"))
-		arrived()
+		arrived(bucket.Delay{})
 		if results, err := s.Follower().Buckets.Apply(client, id, bucket.Delete{Key: "k"}); err == nil && results[0].Err == nil {
 			t.Error("the delete was made")
 		}

@@ -84,10 +84,11 @@ func (s *Store) look(ctx context.Context, id bucket.ID, read func(*view) error) 
 	if err := s.Group.CatchUp(ctx); err != nil {
 		return err
 	}
+	arrived := s.arrivedAt(ctx, id) // for bucket.PlanID
 	s.Group.Look(func(r kv.Reader) {
 		var v *view
 		if v, err = s.open(r, id, s.Journal.View(ctx, r, id)); err == nil {
-			v.stamp.Time = s.now()
+			v.stamp.Time, v.stamp.Arrived = s.now(), arrived
 			err = read(v)
 		}
 	})

@@ -9,9 +9,10 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
+
+var errOwed = s3err.Rebuilding.Withf("The site has yet to get back writes that it has shown of this bucket. Try again later.")
 
 // mayAnswer refuses while the site may lack writes to a bucket that it has confirmed, as it may until it has heard from every member.
 // S3 can't call an answer incomplete, so a program would take those objects for missing. Even an upload depends on them, since
@@ -23,8 +24,10 @@ func (s *Store) mayAnswer(r kv.Reader, id bucket.ID, head *journal.Head) error {
 	if progress := rebuild.StatusOf(s.Catalog.Mesh, r); progress.Returned && progress.Stage != rebuild.Fetching {
 		return s3err.Rebuilding.Withf("%v", progress.Refusal())
 	}
-	if head.AwaitsOwnWrites(r) {
-		return s3err.Rebuilding
+	for log, seq := range head.Owed() {
+		if has, err := head.State.Has(s.life, s.Chunks.Lenient.Nodes(), record.Dot{Log: log, Seq: seq}); err != nil || !has {
+			return errOwed
+		}
 	}
 	return s.checkRegained(r, id, head)
 }
@@ -39,7 +42,7 @@ func (s *Store) mustKeep(r kv.Reader, owner string) error {
 
 // checkRegained refuses while the site knows that it lacks writes to a bucket that it has confirmed.
 func (s *Store) checkRegained(r kv.Reader, id bucket.ID, head *journal.Head) error {
-	awaits := s.Catalog.Buckets.Awaits(r, id.Owner, id.Name, head.Seal)
+	awaits := s.Catalog.Buckets.Awaits(r, id.Owner, id.Name, head.Seal, s.MayCome)
 	progress := rebuild.StatusOf(s.Catalog.Mesh, r)
 	switch {
 	case progress.Returned && (awaits || progress.Stage == rebuild.Replaying || id.Name != "" && s.lacksOwnWrites(r, id, progress.Stage, head)):
@@ -97,7 +100,7 @@ func (s *Store) lacksOwnWrites(r kv.Reader, id bucket.ID, stage rebuild.Stage, h
 			b.Head = seal
 		}
 	}
-	lacks := b.Lacks(func(log record.Log) bool { return ledger.HeadOf(r, log).Site == s.Catalog.Site }, early)
+	lacks := b.Lacks(journal.OwnLogs(r, s.Catalog.Site), early)
 	if !lacks && !head.Seal.IsZero() {
 		s.regained.Store(id, now)
 	}

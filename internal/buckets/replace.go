@@ -102,6 +102,10 @@ func (s *Store) advance(ctx context.Context, nodes *nodes, id bucket.ID, h *jour
 		Bucket: id, From: h.Seal, UpTo: h.SealedPage, Switch: next.Switch, Points: next.Points,
 		Replaces: !next.SameWrites, OrBeside: next.CatchUp != nil,
 	}
+	if t := s.term.Load(); t != nil && step.Replaces {
+		t.merges.begin(id, h.State.Writes.Vector())
+		defer s.Group.Look(func(r kv.Reader) { t.merges.end(id, datedWrites{t.age(), journal.Load(r, id).State.Writes.Vector()}) })
+	}
 	switch step.Arrivals, err = s.arrivals(ctx, nodes, id, next); {
 	case err != nil:
 		return err

@@ -105,6 +105,20 @@ func (s *Store) toRescue(r kv.Reader) map[bucket.ID]lostWrites {
 	return all
 }
 
+// MayCome reports whether this site may yet get a seal. One that no member has may come from a site whose disks are away, or from a
+// retired site or old machines. Those get until the search for its objects to be heard.
+func (s *Store) MayCome(r kv.Reader, seal *catalog.Entry) bool {
+	switch {
+	case len(seal.Sites) > 0 || len(seal.Damaged) > 0 || s.Replicator.HandsOver(seal.Holders):
+		return true
+	case s.Catalog.Snapshots.KeepsRemains(r, seal.ID):
+		return s.Catalog.Snapshots.AwaitsRest(r, seal.ID)
+	}
+	name, _ := record.BucketOf(seal.Snapshot.Dataset)
+	searched := journal.Searched(r, bucket.ID{Owner: seal.Snapshot.Host, Name: name})
+	return seal.Lost() && !searched.Covers(writesOf(seal))
+}
+
 // writesOf returns what a seal's record has of its vector. That is nothing if the record can't be read, and then no site shows the seal.
 func writesOf(seal *catalog.Entry) record.Vector {
 	state, _ := tree.StateOf(&seal.Snapshot)

@@ -72,6 +72,7 @@ func startWith(t *testing.T, size meshtest.Options, settings bucket.Settings) (s
 	})
 	s.Site, s.all = all[0], all
 	s.Eventually("the bucket", func() bool { return s.Lead().Buckets.Create(t.Context(), id, settings) == nil })
+	s.ageIfAsked()
 	s.awaitSeal()
 	return s, m
 }

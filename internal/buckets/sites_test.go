@@ -28,7 +28,8 @@ func startTwo(t *testing.T) (a, b site, _ *gossiptest.Mesh) {
 	m, all := meshtest.Start(t, meshtest.Options{Sites: 2})
 	a, b = site{Site: all[0], t: t}, site{Site: all[1], t: t}
 	a.Eventually("the bucket", func() bool { return a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}) == nil })
-	b.Eventually("its copy", func() bool { return b.head().Exists })
+	a.ageIfAsked()
+	b.Eventually("its copy", func() bool { return b.head().Exists && b.head().State.Covers(a.head().State) })
 	return a, b, m
 }
 

@@ -91,10 +91,13 @@ type term struct {
 	// numbered is the last number that a position has been given.
 	numbered atomic.Uint64
 	marks    marks
+	merges   merges
 	turns    turns
 	// numbering keeps the turns in the order of their numbers.
 	numbering sync.Mutex
 }
+
+func (t *term) age() time.Duration { return time.Since(t.began) }
 
 // New serves the site's other nodes on cfg.Mux. The store takes writes while Run runs.
 func New(cfg Config) *Store {

@@ -27,7 +27,7 @@ type arrivedPut struct {
 func (s site) arrivePut(n *meshtest.Node, key, text string) arrivedPut {
 	ctx, end := context.WithCancel(s.t.Context())
 	ctx, arrived := n.Buckets.Expect(ctx, id, key)
-	arrived()
+	arrived(bucket.Delay{})
 	return arrivedPut{end: end, finish: func() error {
 		defer end()
 		size := int64(len(text))

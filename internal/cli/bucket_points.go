@@ -165,7 +165,9 @@ func bucketAcceptLossCommand(a *app) *cobra.Command {
 
 Those parts are filled from the bucket's earlier states. So the latest objects in them
 may be missing, and some deleted ones may return. Every site must be reachable, with all
-its disks. Afterwards, check the bucket with the program that writes it.`,
+its disks. Afterwards, check the bucket with the program that writes it.
+
+If "status" warns that the bucket lacks writes which the site had shown, this only ends that warning.`,
 	}, func(ctx context.Context, b api.NamedBucket) error {
 		loss, err := call(ctx, a, api.AcceptBucketLoss, &b)
 		if err != nil {

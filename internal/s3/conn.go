@@ -38,7 +38,8 @@ type conn struct {
 	onSuccess http.Header // headers that an error response must not have
 	started   bool
 
-	onEnd func() // is called when the whole body has been read, and may be nil
+	onEnd   func() // is called when the whole body has been read, and may be nil
+	silence silence
 
 	recheck func() error // may be nil
 	checked time.Time    // when it last passed
@@ -123,7 +124,9 @@ func (c *conn) Read(p []byte) (int, error) {
 		return 0, c.readErr
 	}
 	c.sending = true
+	began := time.Now()
 	n, err := c.await(c.control.SetReadDeadline, c.body.Read, p)
+	c.silence.note(began, n)
 	switch {
 	case err == nil || err == io.EOF: //nolint:errorlint // A reader never wraps it.
 		// The time that the store takes does not count against the client.

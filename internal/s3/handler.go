@@ -45,6 +45,8 @@ type Config struct {
 	Recheck func(ctx context.Context) error
 	// Waited, if set, says how long a request had been at this machine, or been held up by it, before the handler was called.
 	Waited func(ctx context.Context) time.Duration
+	// Connection, if set, returns that of a request over HTTP/1.1, and a time before which its client can't have sent it.
+	Connection func(ctx context.Context) (_ *Connection, awaited time.Time)
 	// Domains are the lowercase names under which BUCKET.DOMAIN is served in host style. All other hosts are served in path style.
 	Domains []string
 	// Relayed, if set, reports whether the caller is another server with a Relay. The request is then read by that server's Domains.
@@ -86,6 +88,7 @@ type request struct {
 	conn    *conn
 	id      string
 	arrived time.Time
+	delay   delay
 	method  string
 	url     url.URL
 	header  http.Header
@@ -156,6 +159,10 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 	if r.signature, err = claim.Verify(key.Secret, time.Now()); err != nil {
 		return err
 	}
+	if h.Connection != nil {
+		connection, awaited := h.Connection(r.ctx)
+		r.delay = connection.delayOf(claim, awaited, r.arrived)
+	}
 	r.arrived = r.arrived.Add(-min(waited, max(r.arrived.Sub(claim.Signed()), 0)))
 	if h.Authorize != nil {
 		authorized, err := h.Authorize(r.ctx, claim.AccessKey, key.Owner)
@@ -170,8 +177,7 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 		r.conn.recheck, r.conn.checked = func() error { return h.Recheck(r.ctx) }, time.Now()
 	}
 	r.bucket.Owner, r.region = key.Owner, claim.Region
-	var domains []string
-	domains, r.arrived = h.atFirstServer(raw, r.arrived)
+	domains := h.atFirstServer(r, raw)
 	r.bucket.Name, r.key = address(raw.Host, raw.URL.Path, domains)
 	op, err := r.route()
 	if err != nil {
@@ -184,7 +190,9 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 	}
 	defer leave()
 	if store, ok := h.Store.(bucket.Expecter); ok && r.method != http.MethodGet && r.method != http.MethodHead {
-		if r.ctx, r.conn.onEnd = store.Expect(r.ctx, r.bucket, r.changedKey(op)); raw.ContentLength == 0 {
+		var arrived func(bucket.Delay)
+		r.ctx, arrived = store.Expect(r.ctx, r.bucket, r.changedKey(op))
+		if r.conn.onEnd = func() { arrived(r.delay.with(r.conn.silence)) }; raw.ContentLength == 0 {
 			r.conn.onEnd()
 		}
 	}
@@ -197,7 +205,8 @@ func (r *request) sendError(e *s3err.Error) {
 	if e.Status == http.StatusServiceUnavailable {
 		r.conn.Header().Set("Retry-After", "1")
 	}
-	if errors.Is(e, s3err.Rebuilding) { // The next try then connects anew, and may reach a node that can serve.
+	// The next try then connects anew. It may reach a node that can serve, and ends no silence.
+	if errors.Is(e, s3err.Rebuilding) {
 		r.conn.Header().Set("Connection", "close")
 	}
 	if r.method == http.MethodHead || e.Status == http.StatusNotModified {

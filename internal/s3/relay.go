@@ -25,16 +25,18 @@ type Relay struct {
 
 func (*Relay) Error() string { return "another server answers" }
 
-// The server that a client has called adds its Domains, and how long the request has waited there. No signature covers these.
-const domainsHeader, waitedHeader = "Meshvault-Domains", "Meshvault-Waited"
+// The server that a client has called adds its Domains, how long the request has waited there, and its delay. No signature covers these.
+const domainsHeader, waitedHeader, delayHeader = "Meshvault-Domains", "Meshvault-Waited", "Meshvault-Delay"
 
-// atFirstServer returns the domains of the server that the client has called, and when the request arrived there.
-func (h *handler) atFirstServer(raw *http.Request, arrived time.Time) ([]string, time.Time) {
+// atFirstServer returns the domains of the server that the client has called, and dates the request by its arrival there.
+func (h *handler) atFirstServer(r *request, raw *http.Request) (domains []string) {
 	if h.Relayed == nil || !h.Relayed(raw.Context()) {
-		return h.Domains, arrived
+		return h.Domains
 	}
 	waited, _ := time.ParseDuration(raw.Header.Get(waitedHeader)) // relay has written it.
-	return strings.Fields(raw.Header.Get(domainsHeader)), arrived.Add(-waited)
+	r.delay = r.delay.after(raw.Header.Get(delayHeader), r.arrived)
+	r.arrived = r.arrived.Add(-waited)
+	return strings.Fields(raw.Header.Get(domainsHeader))
 }
 
 // relay passes a request on, and its answer back.
@@ -49,6 +51,7 @@ func (h *handler) relay(r *request, raw *http.Request, owner string, other *Rela
 	defer leave()
 	raw.Header.Set(domainsHeader, strings.Join(h.Domains, " "))
 	raw.Header.Set(waitedHeader, time.Since(r.arrived).Round(time.Millisecond).String())
+	raw.Header.Set(delayHeader, r.delay.encode())
 	answer, err := r.forward(raw, patient{to, 2 * h.IdleTimeout}) //nolint:bodyclose // Closing the connection ends it.
 	if own, ok := errors.AsType[*s3err.Error](err); ok {
 		return own

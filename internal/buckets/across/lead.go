@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -30,7 +31,8 @@ type agenda struct {
 	retry   map[bucket.ID]time.Duration
 	running map[bucket.ID]bool
 
-	// change and placed are the catalog's, as of the last look at it.
+	// These are the catalog's and the site's, as of the last look.
+	format version.Format
 	change uint64
 	placed members.Placement
 }
@@ -65,7 +67,7 @@ func (s *Service) lead(ctx context.Context) {
 	}
 }
 
-// follow makes the buckets due whose snapshots have changed, or all of them if the keepers have.
+// follow makes the buckets due whose snapshots have changed, or all of them if the keepers or the format have.
 func (a *agenda) follow(r kv.Reader, c *catalog.Catalog) {
 	if rebuild.IsReplaying(r) { // The catalog may show a past on which no site should act.
 		return
@@ -76,9 +78,9 @@ func (a *agenda) follow(r kv.Reader, c *catalog.Catalog) {
 	if next == 0 {
 		return
 	}
-	if placed := c.Mesh.Placement(r); !placed.Equal(a.placed) {
+	if placed := c.Mesh.Placement(r); !placed.Equal(a.placed) || kv.Format(r) != a.format {
 		changed, _ = c.Buckets.Changed(r, 0)
-		a.placed = placed
+		a.placed, a.format = placed, kv.Format(r)
 	}
 	for _, name := range changed {
 		if id := (bucket.ID{Owner: name.Host, Name: name.Bucket}); a.retry[id] == 0 || a.running[id] {

@@ -153,6 +153,10 @@ func (s *Service) acceptLoss(ctx context.Context, req *api.NamedBucket) (*api.Bu
 	if err != nil {
 		return nil, err
 	}
+	if head, accepted, err := s.acceptForgone(ctx, id); accepted {
+		objects, _ := head.Totals()
+		return &api.BucketLoss{ObjectsBefore: objects, Objects: objects}, err
+	}
 	before, after, err := s.Buckets.AcceptLoss(ctx, id)
 	return &api.BucketLoss{ObjectsBefore: before, Objects: after}, err
 }

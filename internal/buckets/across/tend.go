@@ -45,6 +45,8 @@ type chores struct {
 	reseal bool
 	// leave is the head that the site gives up, since it is no keeper any more, or zero.
 	leave record.ID
+	// owes says that the site keeps the bucket again, and may lack writes that it had shown.
+	owes  bool
 	spent []catalog.Displacement
 	// point is the seal that becomes a restore point after untilPoint, or zero.
 	point      record.ID
@@ -73,6 +75,12 @@ func (t *tender) tend(ctx context.Context, id bucket.ID) (again time.Duration, e
 	if !c.leave.IsZero() {
 		err = errors.Join(err, t.Buckets.Journal.Leave(ctx, id, c.leave))
 	}
+	if c.owes {
+		waits, failed := t.settle(ctx, id)
+		if err = errors.Join(err, failed); waits && (again == 0 || again > owedEvery) {
+			again = owedEvery
+		}
+	}
 	if len(c.spent) > 0 {
 		_, failed := t.commands.expire.Propose(ctx, t.Group, &c.spent)
 		err = errors.Join(err, failed)
@@ -96,15 +104,16 @@ func (t *tender) plan(r kv.Reader, id bucket.ID) (c chores, _ error) {
 	}
 	v := look(r, t.Catalog, id)
 	c.adopt, c.reseal = v.ToAdopt() != nil, v.Head != nil && len(v.Head.Sites) == 0
+	head, hasFormat := journal.Load(r, id), kv.Format(r) >= journal.LeaveFormat
 	if t.Catalog.Mesh.MustKeep(r, id.Owner) != nil {
-		head := journal.Load(r, id)
-		if head.IsSealed() && v.MayLeave() && t.Catalog.Mesh.Placement(r).Of(id.Owner).Enough() {
+		if hasFormat && head.IsSealed() && v.MayLeave() && t.Catalog.Mesh.Placement(r).Of(id.Owner).Enough() {
 			return chores{leave: head.Seal}, v.err
 		}
 		// The keepers take in each other's seals. This site only sees to it that they can get its own writes.
 		c.adopt = v.Head != nil && v.ToAdopt() == v.Head
 		return c, v.err
 	}
+	c.owes = hasFormat && len(head.Owed())+len(head.Forgone) > 0
 	// Sites that have retired each other each count as the only member, and would expire the seals that the other is fetching.
 	if self, _ := members.Recorded(r, v.Site); !self.Retired {
 		for s, successor := range v.Spent() {

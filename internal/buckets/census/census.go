@@ -230,6 +230,7 @@ func (c Census) Section(_ context.Context, s *api.SiteStatus) error {
 	totals := api.BucketTotals{BucketFigures: api.BucketFigures{Behind: api.Lags{}}}
 	c.Group.Look(func(r kv.Reader) {
 		c.warnOfClashes(r, s)
+		c.warnOfOwed(r, s)
 		counts := c.Catalog.Buckets.Counts(r)
 		totals.Listed, totals.Expired = counts.Visible, counts.Trashed
 		for _, site := range c.Catalog.Mesh.Placement(r).AllKeepers() {

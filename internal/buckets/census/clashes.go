@@ -14,8 +14,8 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// A status names the clashes of mostClashed buckets, and the sides of those with at most mostClashPoints, since it compares each pair.
-const mostClashed, mostClashPoints = 10, 512
+// A status names the clashes of mostNamed buckets, and the sides of those with at most mostClashPoints, since it compares each pair.
+const mostNamed, mostClashPoints = 10, 512
 
 // warnOfClashes tells how to mend each bucket that has a clash.
 func (c Census) warnOfClashes(r kv.Reader, s *api.SiteStatus) {
@@ -23,14 +23,14 @@ func (c Census) warnOfClashes(r kv.Reader, s *api.SiteStatus) {
 	slices.SortFunc(names, func(a, b catalog.BucketName) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Bucket, b.Bucket))
 	})
-	for _, name := range names[:min(len(names), mostClashed)] {
+	for _, name := range names[:min(len(names), mostNamed)] {
 		s.Warn("bucket %s of %s has a clash, since sites changed it while apart or one was lost during a copy; its sides are the restore points %s. "+
 			"If its program finds it broken, run `meshvault bucket revert ID` with the side of the site where the host wrote last. "+
 			"That removes the writes since, which stay in a restore point. Then run `meshvault bucket dismiss %[1]s --host %[2]s`",
 			name.Bucket, name.Host, c.sides(r, name))
 	}
-	if len(names) > mostClashed {
-		s.Warn("more buckets with a clash, which `meshvault bucket list` names: %d", len(names)-mostClashed)
+	if len(names) > mostNamed {
+		s.Warn("more buckets with a clash, which `meshvault bucket list` names: %d", len(names)-mostNamed)
 	}
 }
 

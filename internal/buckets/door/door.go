@@ -51,6 +51,7 @@ func Serve(c Config) error {
 	c.Mux.Door = door{s3.NewHandler(s3.Config{
 		Store: c.Store, Keys: c.key, Authorize: c.authorize, Recheck: c.admit, Domains: c.Node.S3.Domains, Relayed: isRelayed,
 		Memory: c.Mux.Memory.Pool(budget.S3Requests), Waited: rpc.Waited, Observe: c.Observe, Log: c.Log,
+		Connection: rpc.DoorConnection[s3.Connection],
 	}), own}
 	return nil
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/lockclock"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
@@ -44,7 +43,7 @@ type Draft struct {
 
 // Draft begins an entry on a view, which it takes over.
 func (v *View) Draft(now lockclock.Reading) *Draft {
-	e := entry{Bucket: v.id, Revision: v.Revision, Log: ledger.Now(v.reader).Log, Running: now.Running}
+	e := entry{Bucket: v.id, Revision: v.Revision, Log: v.log(v.reader), Running: now.Running}
 	return &Draft{View: v, now: now.Clock, full: v.Fullness(v.reader) >= 1, entry: e, encrypt: v.journal.encrypt(v.reader)}
 }
 

@@ -35,7 +35,12 @@ type Head struct {
 	Unsealed time.Time
 	// UploadRows counts the uploads that are under way, and their parts.
 	UploadRows int64
-	// Left is the last write that the site had made in its log of the time, when it last left the bucket.
+	// Departures counts how often the site has left the bucket. LeftWith has the last writes that it showed then, until they are
+	// back or Forgone. See leave.go.
+	Departures uint16        `cbor:",omitzero" format:"7"`
+	LeftWith   record.Vector `cbor:",omitzero" format:"7"`
+	Forgone    record.Vector `cbor:",omitzero" format:"7"`
+	// Left is what format 6 has of LeftWith: the last write in the site's log of the time.
 	// It is a pointer because omitzero never leaves out an array.
 	Left *record.Dot `cbor:",omitzero" format:"6"`
 }

@@ -75,5 +75,6 @@ type rules struct{ catalog *catalog.Catalog }
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{rules{cat}.write(), rules{cat}.advance(), rules{cat}.noteLoss(), rules{cat}.noteRescue(), rules{cat}.leave()}
+	u := rules{cat}
+	return []consensus.AnyCommand{u.write(), u.advance(), u.noteLoss(), u.noteRescue(), u.leave(), u.settle()}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/changes"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // Seen says which writes a bucket had at some moment.
@@ -24,7 +23,7 @@ type Seen struct {
 // Seen returns what a bucket has in the state from which its head was loaded.
 func (h *Head) Seen(r kv.Reader) Seen {
 	seen := Seen{h.State.Writes.Vector(), h.LastPage, changes.Position(r)}
-	seen.Writes[ledger.Now(r).Log] = h.Numbered
+	seen.Writes[h.log(r)] = h.Numbered
 	return seen
 }
 

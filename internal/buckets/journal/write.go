@@ -11,7 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/changes"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
@@ -61,7 +60,7 @@ func EncryptedWrites(r kv.Reader, id bucket.ID, after, upTo uint64) iter.Seq[tre
 type entry struct {
 	Bucket   bucket.ID
 	Revision uint64
-	// Log is the catalog's log to which the numbers of the writes belong.
+	// Log is the one to which the numbers of the writes belong.
 	Log      record.Log
 	Outcomes []outcome
 	// Running is the site's running time.
@@ -93,7 +92,7 @@ type Progress struct {
 func (u rules) write() consensus.Command[entry, Progress] {
 	return consensus.Command[entry, Progress]{Kind: "bucket.write", Apply: func(tx kv.Tx, _ consensus.Position, e *entry) (*Progress, error) {
 		was := Load(tx, e.Bucket)
-		if was.Revision != e.Revision || ledger.Now(tx).Log != e.Log {
+		if was.Revision != e.Revision || was.log(tx) != e.Log {
 			return nil, ErrMoved
 		}
 		h, progress := was, &Progress{}

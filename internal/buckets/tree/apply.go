@@ -21,7 +21,7 @@ const parallelLookups = 16
 
 // Write is the part of a bucket.Edit that other sites see. All that is set is done, in the order of the fields.
 type Write struct {
-	// Number is fixed when the write is confirmed. Its Log is the catalog's at that moment. Its Seq exceeds
+	// Number is fixed when the write is confirmed. Its Log derives from the catalog's at that moment. Its Seq exceeds
 	// that of the bucket's earlier writes in that log, and may leave gaps.
 	Number record.Dot
 	// Create, unless it is zero, makes the bucket anew at that time. The time is kept to the second.

@@ -57,7 +57,17 @@ type Expecter interface {
 	// Otherwise the request counts as arriving with its change.
 	// The key is that of the object which it changes, or empty. The caller ends ctx when the request has ended.
 	// The store may end the returned context early, with the client's answer as its cause.
-	Expect(ctx context.Context, id ID, key string) (_ context.Context, arrived func())
+	Expect(ctx context.Context, id ID, key string) (_ context.Context, arrived func(Delay))
+}
+
+// Delay says that a request may have been held up on its way. The zero value is that of one which came in good time.
+type Delay struct {
+	// Left is the earliest time at which its client may have given it up unheard.
+	Left time.Time
+	// Sure is the least time for which it has been on its way.
+	Sure time.Duration
+	// InBody says that its header came in good time.
+	InBody bool
 }
 
 // State is a bucket at one moment. Each list is in ascending order of the method's arguments, comparing strings by their bytes,
@@ -85,6 +95,8 @@ type View interface {
 // Stamp says when a state is read or changed. Replicas that decide a change on equal states with equal stamps make equal edits.
 type Stamp struct {
 	Time time.Time
+	// Arrived is when the change's request arrived, if that is known.
+	Arrived time.Time
 	// LockLeft is what this site has yet to run of the Retention.Length of the version that was read last.
 	LockLeft time.Duration
 	// Write names the change uniquely among all sites and for all time, in at most 48 letters and digits. A View may leave it empty.

@@ -79,9 +79,10 @@ func CheckVersionID(id string) error {
 }
 
 // newVersionID returns the inverted rank of a new version, followed by the name of the write.
-// The rank is the time, but always above the newest version's, so a slow clock cannot hide a write.
+// The rank is the time of its arrival, so a write that a stall has held up outranks none that another site took meanwhile.
+// It is always above the newest version's, so a slow clock cannot hide a write.
 func newVersionID(stamp Stamp, newest *Version) (string, error) {
-	inverted := ^uint64(max(stamp.Time.UnixMicro(), 0))
+	inverted := ^uint64(max(cmp.Or(stamp.Arrived, stamp.Time).UnixMicro(), 0))
 	if newest != nil {
 		other, err := strconv.ParseUint(newest.ID[:min(16, len(newest.ID))], 16, 64)
 		if err != nil {

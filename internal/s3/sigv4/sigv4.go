@@ -48,6 +48,9 @@ type Claim struct {
 // Signed returns when the request was signed, by its client's clock.
 func (c *Claim) Signed() time.Time { return c.time }
 
+// Presigned reports whether the signature is in the URL.
+func (c *Claim) Presigned() bool { return c.presigned }
+
 // IsSigned reports whether a request has an AWS signature of any version, valid or not.
 func IsSigned(r *http.Request) bool {
 	if strings.HasPrefix(r.Header.Get("Authorization"), "AWS") {

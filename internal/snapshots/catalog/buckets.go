@@ -162,8 +162,8 @@ func (bk *Buckets) UnfreedSeals(r kv.Reader, host, bucket string) int {
 }
 
 // Awaits reports that the site must not answer for a bucket yet, since a program would take it for missing, and begin again.
-// head is the seal that the site shows, or zero. An empty bucket stands for any of the host's.
-func (bk *Buckets) Awaits(r kv.Reader, host, bucket string, head record.ID) bool {
+// head is the seal that the site shows, or zero. An empty bucket stands for any of the host's. mayCome judges the seals that it lacks.
+func (bk *Buckets) Awaits(r kv.Reader, host, bucket string, head record.ID, mayCome func(kv.Reader, *Entry) bool) bool {
 	if !head.IsZero() {
 		return false
 	}
@@ -172,27 +172,27 @@ func (bk *Buckets) Awaits(r kv.Reader, host, bucket string, head record.ID) bool
 	}
 	rebuilding := table.LoadRebuild(r) != nil || members.EverRuled(r) // A new keeper is like a new site.
 	if bucket != "" {
-		listed, coming := bk.hasSeal(r, BucketName{host, bucket})
+		listed, coming := bk.hasSeal(r, BucketName{host, bucket}, mayCome)
 		return listed || rebuilding && coming
 	}
 	if !rebuilding {
 		return false
 	}
 	for k := range table.Buckets.Key().Name(host).All(r) {
-		if listed, coming := bk.hasSeal(r, BucketName{host, datasetOf(k).Dataset}); coming && !listed {
+		if listed, coming := bk.hasSeal(r, BucketName{host, datasetOf(k).Dataset}, mayCome); coming && !listed {
 			return true
 		}
 	}
 	return false
 }
 
-// hasSeal reports whether this site lists a seal of a bucket, and whether any member does.
-func (bk *Buckets) hasSeal(r kv.Reader, name BucketName) (here, anywhere bool) {
+// hasSeal reports whether this site lists a seal of a bucket, and whether any is here or may come.
+func (bk *Buckets) hasSeal(r kv.Reader, name BucketName, mayCome func(kv.Reader, *Entry) bool) (here, anywhere bool) {
 	for e := range bk.Seals(r, name.Host, name.Bucket) {
 		if e.Listed() {
 			return true, true
 		}
-		anywhere = anywhere || !e.Lost()
+		anywhere = anywhere || mayCome(r, &e)
 	}
 	return false, anywhere
 }

@@ -60,7 +60,7 @@ func TestOnlyALostSealCanBeForgotten(t *testing.T) {
 	}
 	a.StartOn(kv.NewMemory())
 	catalogtest.Talk(a, b, c)
-	if a.Buckets.Awaits(a.Disk, "h", "repo", record.ID{}) {
+	if a.Buckets.Awaits(a.Disk, "h", "repo", record.ID{}, atAMember) {
 		t.Error("the site waits for a bucket that nobody has")
 	}
 	if err := b.Lives.Forget(b.Disk, seal); err != nil || len(b.Trash.Due(b.Disk, time.Hour)) > 0 {
@@ -68,13 +68,15 @@ func TestOnlyALostSealCanBeForgotten(t *testing.T) {
 	}
 }
 
+func atAMember(_ kv.Reader, e *catalog.Entry) bool { return !e.Lost() }
+
 func TestARebuildingSiteAwaitsABucketUntilItShowsASeal(t *testing.T) {
 	a, b, c := catalogtest.Found(t)
 	seal := commitSeal(t, a)
 	awaits := func(when string, want ...bool) {
 		t.Helper()
 		for i, name := range []string{"repo", "other", ""} {
-			if b.Buckets.Awaits(b.Disk, "h", name, record.ID{}) != want[i] {
+			if b.Buckets.Awaits(b.Disk, "h", name, record.ID{}, atAMember) != want[i] {
 				t.Errorf("%s, the answer for %q is not %t", when, name, want[i])
 			}
 		}
@@ -87,7 +89,7 @@ func TestARebuildingSiteAwaitsABucketUntilItShowsASeal(t *testing.T) {
 	awaits("without the seal", true, false, true)
 	b.Listings.List(b.Disk, seal)
 	awaits("before the switch", true, false, false)
-	if b.Buckets.Awaits(b.Disk, "h", "repo", seal) {
+	if b.Buckets.Awaits(b.Disk, "h", "repo", seal, atAMember) {
 		t.Error("it waits after the switch")
 	}
 }

@@ -1,0 +1,116 @@
+package s3
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/sigv4"
+)
+
+// A network that was cut delivers a request whose client has given it up, and the hanging up only later, or never.
+// Such a request looks like a new one, except that it ends a silence on its connection, and that its date is old.
+// This file tells the store how long it may have been held up. See journal/held-up-writes.md.
+
+const (
+	// No client gives a request up sooner than quickestGiveUp.
+	quickestGiveUp = 500 * time.Millisecond
+	// A request that was not held up arrives within dateSlack of its date, which has whole seconds.
+	dateSlack = 1250 * time.Millisecond
+	// tailBytes is more than a client's kernel sends again after a cut before it hangs up.
+	tailBytes = 256 << 10
+)
+
+// Connection is what the handler remembers of the requests on one connection. The zero value has had none.
+type Connection struct {
+	// lag is the shortest time from a request's date to its arrival, if dated. The client's clock is behind by that, or by up to a second less.
+	lag   time.Duration
+	dated bool
+}
+
+// delayOf judges a request whose header has arrived now, on a connection that has awaited it since idle.
+func (c *Connection) delayOf(claim *sigv4.Claim, idle, now time.Time) (d delay) {
+	sentAfter := idle
+	if !claim.Presigned() { // The date of a URL says nothing of when it was sent.
+		// The client's clock is behind by between least and most. It counts as right until its dates show otherwise.
+		lag, least, most := now.Sub(claim.Signed()), time.Duration(0), time.Duration(0)
+		if c.dated {
+			if shortest := min(c.lag, lag); shortest < 0 || shortest >= time.Second {
+				least, most = shortest-time.Second, shortest
+			}
+			if signed := claim.Signed().Add(least); signed.After(idle) {
+				sentAfter = signed
+			}
+			d.sure = max(min(lag-c.lag-time.Second, now.Sub(idle)), 0)
+		}
+		if !c.dated || lag < c.lag {
+			c.lag, c.dated = lag, true
+		}
+		if lag >= least && lag <= most+dateSlack {
+			return delay{}
+		}
+	}
+	if left := sentAfter.Add(quickestGiveUp); left.Before(now) {
+		d.left = left
+	}
+	return d
+}
+
+// delay says how long the header of a request was held up.
+type delay struct {
+	// left is the earliest time at which its client may have given it up, or zero if it came in good time.
+	left time.Time
+	// sure is the least that it was held up.
+	sure time.Duration
+}
+
+// encode is for the server to which the request is passed on.
+func (d delay) encode() string {
+	if d.left.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf("%d %d", time.Since(d.left), d.sure)
+}
+
+// after adds the delay that the first server has encoded.
+func (d delay) after(encoded string, arrived time.Time) delay {
+	var doubt, sure time.Duration
+	if _, err := fmt.Sscan(encoded, &doubt, &sure); err != nil {
+		return d
+	}
+	if left := arrived.Add(-doubt); d.left.IsZero() || left.Before(d.left) {
+		d.left = left
+	}
+	d.sure = max(d.sure, sure)
+	return d
+}
+
+// silence is the first long pause near the present end of a body. The zero value is none.
+type silence struct {
+	began time.Time
+	// since counts the bytes after the last long pause.
+	since int
+}
+
+// note takes a read of n bytes that began at some time.
+func (s *silence) note(began time.Time, n int) {
+	if time.Since(began) > quickestGiveUp {
+		if s.since = 0; s.began.IsZero() {
+			s.began = began
+		}
+	}
+	if s.since += n; s.since > tailBytes {
+		*s = silence{}
+	}
+}
+
+// with returns the delay of a request whose body has ended now.
+func (d delay) with(body silence) bucket.Delay {
+	switch {
+	case !d.left.IsZero():
+		return bucket.Delay{Left: d.left, Sure: d.sure}
+	case !body.began.IsZero():
+		return bucket.Delay{Left: body.began.Add(quickestGiveUp), Sure: time.Since(body.began), InBody: true}
+	}
+	return bucket.Delay{}
+}

@@ -1,0 +1,36 @@
+# Writes that the network has held up
+
+## The problem
+
+A client sends a PUT or a DELETE into a cut, gives it up, and writes the key again by another route. When the link heals, TCP delivers the request, and the hanging up only a round trip later. The request then undid the later write: every DELETE of 150, and every PUT of up to 955 bytes.
+[Positions](late-requests.md#s3) order writes by their arrival, and this one arrives last.
+
+## The options
+
+Only the last was built. The others fell on paper.
+
+| Option | Verdict |
+|---|---|
+| Keep the access key and the signed date with each key's last change, and refuse an earlier date | The later write may be at another site, or before an election, so every version and every delete would need those fields. pgBackRest repeats its signature, a shared key has two clocks, and so refused signatures must be remembered too |
+| Wait two round trips for the hanging up of a request whose date is old | The hanging up may be lost too, and behind HAProxy the node doesn't know the client's round trip |
+| Send the client a byte, and wait for its kernel to acknowledge that | HAProxy's kernel would |
+| Refuse every request whose date is old for its connection | A presigned URL on a kept connection always looks so, as does a body whose last packet was lost |
+| **Refuse it only if its key may have changed since, and close the connection** | Needs no format and no record of dates |
+
+## How it works
+
+A request can't have been sent before the last answer on its connection. So one that was held up ends a silence, either before its header or near the end of its body.
+A silence before the header is usual, so the date must be old too. It is compared with the connection's earlier dates, which makes a wrong clock harmless. The date of a presigned URL says nothing.
+
+The node tells the leader the earliest time at which the client may have left. The leader refuses the write if the key has changed since, here or by a merge, or if its term or its memory don't reach back so far.
+
+The proof of life is the next try. It comes on a new connection, and so ends no silence, whatever its clock, key or signature. A client that pauses in every body would still starve beside a busy key. So bytes that were refused for a pause pass when they are sent again after that refusal.
+
+I first meant to rank a doubtful write by the earliest time at which it may have been sent. A living client with a clock that is a second slow would then lose to its own earlier write at another site. So the rank moves back only by the delay that is certain.
+
+## What it costs, and what is left
+
+A request that came in good time costs two readings of the clock for each read of its body. A living client gets one 503 if its request looks held up and its key has just changed, or the site has just had an election.
+
+Dates have whole seconds. A request that arrives within 1.25 s of being signed can pass for a new one, or within 2.25 s if its client's clock is wrong. So can one that was given up within half a second.
+A proxy that ends TLS and shares its connections among clients hides their silences. The packaged HAProxy does not.
