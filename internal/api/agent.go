@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/timetable"
 )
@@ -61,7 +62,7 @@ type AgentRun struct {
 	State        RunState
 	Age, Took    time.Duration
 	Snapshot     record.ID    `cbor:",omitzero"`
-	Message      string       `cbor:",omitzero"`
+	Message      redact.Text  `cbor:",omitzero"`
 	Progress     RunProgress  `cbor:",omitzero"`
 	Asks, Queued []record.Key `cbor:",omitzero"`
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
@@ -50,7 +51,7 @@ type FailureRequest struct {
 	// Config is the record.NoteConfig of a config file that could not be read.
 	Config  string `cbor:"Config?,omitzero" format:"5"`
 	Cause   Cause
-	Message string
+	Message redact.Text
 	// Took is how long the backup ran, and Saved the snapshot that it made although it failed.
 	Took  time.Duration `cbor:"Took?,omitzero" format:"6"`
 	Saved record.ID     `cbor:"Saved?,omitzero" format:"6"`
@@ -61,19 +62,19 @@ const MaxFailureMessage = 500
 
 // FailureMessage makes a message valid UTF-8 of at most MaxFailureMessage bytes.
 // It cuts out the middle, since an error ends with its reason.
-func FailureMessage(message string) string {
+func FailureMessage(message string) redact.Text {
 	const gap, half = " … ", MaxFailureMessage/2 - 3
 	if message = strings.ToValidUTF8(message, "\uFFFD"); len(message) <= MaxFailureMessage {
-		return message
+		return redact.Text(message)
 	}
-	return strings.ToValidUTF8(message[:half]+gap+message[len(message)-half:], "")
+	return redact.Text(strings.ToValidUTF8(message[:half]+gap+message[len(message)-half:], ""))
 }
 
 // Failure is the last failed backup of a job.
 type Failure struct {
 	Cause Cause `json:"cause"`
 	// Message is the host's own text.
-	Message string `json:"message"`
+	Message redact.Text `json:"message"`
 	// Site was told of it at Time.
 	Site string    `json:"site"`
 	Time time.Time `json:"time"`
@@ -85,16 +86,8 @@ type FailureGroup struct {
 	Hosts    int   `json:"hosts"`
 	Datasets int   `json:"datasets"`
 	// Message is the commonest of theirs.
-	Message string `json:"message"`
+	Message redact.Text `json:"message"`
 }
-
-const hiddenMessage = "(the error may name a file, so a viewer does not see it)"
-
-// HideNames implements redact.Namer.
-func (f *Failure) HideNames() { f.Message = hiddenMessage }
-
-// HideNames implements redact.Namer.
-func (g *FailureGroup) HideNames() { g.Message = hiddenMessage }
 
 // FailuresBy returns the dataset's failures of one cause.
 func (r *DatasetReport) FailuresBy(cause Cause) []Failure {

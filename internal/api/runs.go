@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -65,6 +66,8 @@ type Run struct {
 	Snapshot record.ID   `json:"snapshot"`
 	Message  string      `json:"message"`
 	Progress RunProgress `json:"progress,omitzero" cbor:",omitzero"`
+	// Sealed takes the place of the Message on a site's disks.
+	Sealed redact.Sealed `json:"-" cbor:",omitzero" format:"7"`
 	// Agent tells apart the runs that one Ask has started on the copies of a host.
 	Agent record.Key `json:"-" cbor:",omitzero"`
 }
@@ -72,7 +75,7 @@ type Run struct {
 // HideNames implements redact.Namer.
 func (r *Run) HideNames() {
 	if r.State == RunFailed {
-		r.Message = hiddenMessage
+		r.Message = redact.Hidden
 	}
 }
 

@@ -23,5 +23,7 @@ func OfflineOf(cfg *config.Node, dir string) Offline {
 }
 
 func newCatalog(cfg *config.Node) *catalog.Catalog {
-	return catalog.New(configuredMesh(cfg), cfg.Credentials.SiteKey(), pin.Holds, failures.RemoveEndedBy)
+	c := catalog.New(configuredMesh(cfg), cfg.Credentials.SiteKey(), pin.Holds, failures.RemoveEndedBy)
+	c.Names.Sealer = cfg.Credentials.Sealer()
+	return c
 }

@@ -1,7 +1,23 @@
 // Package redact takes the names of files out of what a viewer is told. Every reply to a call, and every page of the console, passes through it.
 package redact
 
-import "reflect"
+import (
+	"log/slog"
+	"reflect"
+)
+
+// Text may name a host's file, as an error does. Names hides it from viewers, and logs don't show it.
+// It reaches a node's disks or another site's catalog only as Sealed, by way of catalog.Names.
+type Text string
+
+// Sealed is a Text that only the mesh's nodes can read.
+type Sealed []byte
+
+// Hidden stands for a Text.
+const Hidden = "(the error may name a file, so a viewer does not see it)"
+
+// LogValue implements slog.LogValuer.
+func (Text) LogValue() slog.Value { return slog.StringValue(Hidden) }
 
 // Namer is a value that may hold the name of a host's file.
 type Namer interface {
@@ -9,7 +25,8 @@ type Namer interface {
 	HideNames()
 }
 
-// Names returns a copy of a value, in which each Namer has hidden its names. The value must have no cycle among its exported fields.
+// Names returns a copy of a value, without any Text, and in which each Namer has hidden its names.
+// The value must have no cycle among its exported fields.
 func Names[T any](value T) T {
 	hide(reflect.ValueOf(&value).Elem())
 	return value
@@ -30,6 +47,8 @@ func hide(v reflect.Value) {
 			}
 		}
 	case !v.CanSet() || v.IsZero():
+	case v.Type() == reflect.TypeFor[Text]():
+		v.SetString(Hidden)
 	case kind == reflect.Pointer:
 		v.Set(hidden(v.Elem()).Addr())
 	case kind == reflect.Interface:

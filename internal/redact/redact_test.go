@@ -2,6 +2,7 @@ package redact
 
 import (
 	"encoding/json"
+	"log/slog"
 	"strings"
 	"testing"
 )
@@ -33,5 +34,17 @@ func TestNamesAreHiddenAtAnyDepthAndOnlyInTheCopy(t *testing.T) {
 	before := text(original)
 	if got := text(Names(original)); got != strings.ReplaceAll(before, "secret", "hidden") || text(original) != before || strings.Count(before, "secret") != 5 {
 		t.Errorf("%s gave %s, and became %s", before, got, text(original))
+	}
+}
+
+func TestTextIsHiddenFromViewersAndLogs(t *testing.T) {
+	type failures struct{ Said []Text }
+	if got := Names(failures{[]Text{"secret", ""}}); got.Said[0] != Hidden || got.Said[1] != "" {
+		t.Errorf("a viewer gets %q", got)
+	}
+	var log strings.Builder
+	slog.New(slog.NewTextHandler(&log, nil)).Info("failed", "why", Text("secret"))
+	if strings.Contains(log.String(), "secret") {
+		t.Errorf("the log has %s", &log)
 	}
 }

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -15,6 +16,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"golang.org/x/sys/unix"
 
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/test/harness"
 )
 
@@ -152,5 +155,35 @@ func TestJobsAndRunsInABrowser(t *testing.T) {
 		body := viewer.ask(200, "GET", at(site.Nodes[0], page))
 		w.contains(body, says)
 		w.lacks(body, w.source, "payroll", "onerror")
+	}
+}
+
+func TestNoDiskOrLogOfANodeShowsAJobsPatternsOrItsFailure(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	for _, site := range w.Sites {
+		w.awaitStatus(site, "the newest format", func(s *api.SiteStatus) bool { return s.Formats.BetweenSites == version.Latest })
+	}
+	said, pattern := rand.Text(), rand.Text()
+	w.enrolAgent(a, "hr").hook("check", "echo "+said+" >&2; exit 1")
+	w.run(a, "job", "set", "files", "--host", "hr", "--path", w.source, "--exclude", pattern, "--before", "check")
+	w.run(a, "job", "set", "files", "--host", "hr", "--path", w.source, "--exclude", pattern, "--exclude", "*.tmp", "--before", "check")
+	w.run(a, "job", "pause", "files")
+	w.runJob(1, a, "files", "hr")
+	for _, site := range w.Sites {
+		w.eventually("the failure to arrive", func() bool { return strings.Contains(string(harness.Run(t, site, nil, "report").Stdout), said) })
+		w.contains(string(w.run(site, "runs", "--failed")), said)
+		w.contains(string(w.run(site, "job", "list")), pattern)
+	}
+	viewer := w.grant("operator", "add", "vera", "--role", "viewer")
+	for _, command := range [][]string{{"report"}, {"runs"}, {"job", "list"}, {"audit"}} {
+		w.lacks(string(harness.Run(t, b, nil, append(command, "--profile", viewer)...).Stdout), said, pattern)
+	}
+	for _, site := range w.Sites {
+		for _, marker := range []string{said, pattern} {
+			if places := harness.SearchFiles(site, marker); len(places) > 0 {
+				t.Errorf("%s is in %s", marker, places)
+			}
+		}
 	}
 }

@@ -19,6 +19,19 @@ import (
 // What they store is encrypted, so memory is where anything shows that they have received or read lately.
 func Search(t testing.TB, site *mesh.Site, marker string) (places []string) {
 	t.Helper()
+	places = SearchFiles(site, marker)
+	for _, node := range site.Nodes {
+		around, err := searchMemory(node.PID(), []byte(marker))
+		Check(t, err)
+		if around != nil {
+			places = append(places, fmt.Sprintf("the memory of %s: %q", node.Name, around))
+		}
+	}
+	return places
+}
+
+// SearchFiles is Search without the memory.
+func SearchFiles(site *mesh.Site, marker string) (places []string) {
 	for _, node := range site.Nodes {
 		for _, top := range append(node.Folders(), node.LogFile) {
 			_ = filepath.WalkDir(top, func(path string, d fs.DirEntry, err error) error { // Files come and go meanwhile.
@@ -30,11 +43,6 @@ func Search(t testing.TB, site *mesh.Site, marker string) (places []string) {
 				}
 				return nil
 			})
-		}
-		around, err := searchMemory(node.PID(), []byte(marker))
-		Check(t, err)
-		if around != nil {
-			places = append(places, fmt.Sprintf("the memory of %s: %q", node.Name, around))
 		}
 	}
 	return places

@@ -20,6 +20,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
@@ -127,7 +128,7 @@ func testFailures(t *testing.T, a, b *mesh.Site) {
 	}
 	for _, c := range cases {
 		f := failUntilSeen(t, a, "db", c.dataset, func() { harness.Exits(t, c.exit, a, env, append([]string{"backup"}, c.args...)...) })
-		if f.Cause != c.cause || !strings.Contains(f.Message, c.says) || strings.Contains(f.Message, "password") {
+		if f.Cause != c.cause || !strings.Contains(string(f.Message), c.says) || strings.Contains(string(f.Message), "password") {
 			t.Errorf("dataset %q has %+v", c.dataset, f)
 		}
 	}
@@ -151,7 +152,7 @@ func testFailures(t *testing.T, a, b *mesh.Site) {
 	harness.Exits(t, 0, b, env, append([]string{"backup"}, job("broken", "")...)...)
 	harness.Eventually(t, "the failures to end", func() bool { return len(failed(t, a, "db"))+len(failed(t, b, "db")) == 0 })
 	f := failUntilSeen(t, a, "db", "before", func() { harness.Exits(t, 1, a, env, "backup", "--dataset", "before", large) })
-	if f.Cause != api.CauseRefused || !strings.Contains(f.Message, "quota") {
+	if f.Cause != api.CauseRefused || !strings.Contains(string(f.Message), "quota") {
 		t.Errorf("a backup past its quota has %+v", f)
 	}
 }
@@ -245,8 +246,8 @@ func testHostsText(t *testing.T, a *mesh.Site) {
 	}
 	report(rpc.Denied, api.FailureRequest{Host: "web", Dataset: "default"})
 	report(rpc.Invalid, api.FailureRequest{Host: "odd", Dataset: "../web"})
-	report("", api.FailureRequest{Host: "odd", Dataset: "x", Cause: `"><b>`, Message: "<script>\x1b[2J\n" + strings.Repeat("é", 1000)})
-	if f := failed(t, a, "odd")["x"]; f.Cause != api.CauseOther || len(f.Message) > api.MaxFailureMessage || !utf8.ValidString(f.Message) || len(failed(t, a, "web")) > 0 {
+	report("", api.FailureRequest{Host: "odd", Dataset: "x", Cause: `"><b>`, Message: redact.Text("<script>\x1b[2J\n" + strings.Repeat("é", 1000))})
+	if f := failed(t, a, "odd")["x"]; f.Cause != api.CauseOther || len(f.Message) > api.MaxFailureMessage || !utf8.ValidString(string(f.Message)) || len(failed(t, a, "web")) > 0 {
 		t.Errorf("the site has %+v", f)
 	}
 	contains(t, say(t, a, "report"), `odd/x: <script>\x1b[2J\né`)

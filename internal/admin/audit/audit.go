@@ -119,7 +119,7 @@ type Log struct {
 	group    *consensus.Group
 	catalog  *catalog.Catalog
 	mux      *rpc.Mux
-	sealer   trust.Sealer
+	names    catalog.Names
 	log      *slog.Logger
 	reads    seenReads
 	denials  rate.Sometimes
@@ -129,7 +129,8 @@ type Log struct {
 
 // New serves the log on mux, and records the calls that mux serves.
 func New(group *consensus.Group, cat *catalog.Catalog, mux *rpc.Mux, sealer trust.Sealer, settle func(context.Context) error, log *slog.Logger) *Log {
-	l := &Log{group: group, catalog: cat, mux: mux, sealer: sealer, settle: settle, log: log, denials: rate.Sometimes{First: 100, Interval: time.Second}}
+	l := &Log{group: group, catalog: cat, mux: mux, settle: settle, log: log, denials: rate.Sometimes{First: 100, Interval: time.Second}}
+	l.names = catalog.Names{Sealer: sealer}
 	l.refused = make(chan Event, refusalsPerHour)
 	api.Audit.Handle(mux, l.List)
 	mux.Intercept(l.intercept)

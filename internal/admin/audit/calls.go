@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -111,6 +112,9 @@ func (l *Log) recordChange(ctx context.Context, change api.AuditedChange, call r
 func (l *Log) recordFailure(ctx context.Context, e Event, err error) error {
 	if code := rpc.CodeOf(err); err != nil && code != rpc.Unavailable && code != rpc.Busy {
 		e.Entry.Error = fmt.Sprintf("%.*s", maxError, strings.ToValidUTF8(err.Error(), "?"))
+		if e.Entry.SealedPath != nil && code == rpc.Invalid { // The error may quote the request.
+			e.Entry.Error = redact.Hidden
+		}
 		if err := l.Record(ctx, e); err != nil {
 			l.log.Warn("can't record a failed call", "action", e.Entry.Action, "error", err)
 		}

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -30,9 +30,7 @@ var snapshotInDetail = regexp.MustCompile(`[0-9a-f]{64} of [^ "]+$`)
 func (l *Log) RecordDownload(ctx context.Context, from *catalog.Entry, path string) error {
 	e := NewEvent(ctx, downloadAction, fmt.Sprintf("%s of %s/%s", from.ID, from.Snapshot.Host, from.Snapshot.Dataset))
 	l.group.Look(func(r kv.Reader) {
-		if !members.Fenced(r, from.Snapshot.Host) { // Every site gets the entry, and has the key.
-			e.Entry.SealedPath = l.sealer.Seal(fmt.Appendf(nil, "%.*q", maxPath, path))
-		}
+		e.Entry.SealedPath = l.names.Seal(r, redact.Text(fmt.Sprintf("%.*q", maxPath, path)), from.Snapshot.Host)
 	})
 	return l.Record(ctx, e)
 }
@@ -41,7 +39,8 @@ func (l *Log) RecordDownload(ctx context.Context, from *catalog.Entry, path stri
 func (l *Log) eventOf(ctx context.Context, call rpc.Request, request []byte) Event {
 	e := NewEvent(ctx, strings.TrimPrefix(call.Path, "/v1/"), string(request))
 	if job, ok := call.Body.(*api.SetJobRequest); ok {
-		e.Entry.Detail, e.Entry.SealedPath = job.Name, l.sealer.Seal(request)
+		e.Entry.Detail = job.Name
+		l.group.Look(func(r kv.Reader) { e.Entry.SealedPath = l.names.Seal(r, redact.Text(request)) })
 	}
 	return e
 }
@@ -79,7 +78,7 @@ func (l *Log) recordNames(ctx context.Context, call rpc.Request, handle func() e
 // shownTo returns an entry that names files only if the reader may see that.
 func (l *Log) shownTo(reader trust.Identity, entry api.AuditEntry) api.AuditEntry {
 	if entry.Action == searchAction || "/v1/"+entry.Action == api.SetJob.Path {
-		if terms, err := l.sealer.Open(entry.SealedPath); err == nil && reader.MayReadFiles() {
+		if terms := l.names.Open(entry.SealedPath, ""); terms != "" && reader.MayReadFiles() {
 			entry.Detail += " " + string(terms)
 		}
 		entry.SealedPath = nil
@@ -89,7 +88,7 @@ func (l *Log) shownTo(reader trust.Identity, entry api.AuditEntry) api.AuditEntr
 	}
 	if !reader.MayReadFiles() {
 		entry.Detail = snapshotInDetail.FindString(entry.Detail)
-	} else if path, err := l.sealer.Open(entry.SealedPath); err == nil {
+	} else if path := l.names.Open(entry.SealedPath, ""); path != "" {
 		entry.Detail = fmt.Sprintf("%s in %s", path, entry.Detail)
 	}
 	entry.SealedPath = nil

@@ -9,9 +9,10 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -55,8 +56,8 @@ func (l *Log) RecordSearch(ctx context.Context, terms string) error {
 	e := NewEvent(ctx, searchAction, "the names of files, for "+searchCommand)
 	e.Entry.Command, e.Run = searchCommand, purpose.Run
 	l.group.Look(func(r kv.Reader) {
-		if terms != "" && !members.AnyFence(r) {
-			e.Entry.SealedPath = l.sealer.Seal(fmt.Appendf(nil, "%.*s", maxPath, terms))
+		if terms != "" {
+			e.Entry.SealedPath = l.names.Seal(r, redact.Text(fmt.Sprintf("%.*s", maxPath, terms)), catalog.AnyHost)
 		}
 	})
 	if err := l.Record(ctx, e); err != nil {

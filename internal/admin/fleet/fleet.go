@@ -95,7 +95,9 @@ func New(config Config) *Service {
 }
 
 func (s *Service) edit(ctx context.Context, action jobs.Action, job api.CentralJob) (*rpc.Empty, error) {
-	return jobs.Command(s.Catalog).Propose(ctx, s.Group, &jobs.Edit{Action: action, Job: job, Time: clock.Now().UTC(), Try: gossip.TryOf(ctx)})
+	edit := &jobs.Edit{Action: action, Time: clock.Now().UTC(), Try: gossip.TryOf(ctx)}
+	s.Group.Look(func(r kv.Reader) { edit.Job = jobs.Seal(s.Catalog, r, job) })
+	return jobs.Command(s.Catalog).Propose(ctx, s.Group, edit)
 }
 
 // current returns the jobs as this node has them now, and tells the polls if they have changed.
@@ -104,7 +106,7 @@ func (s *Service) current() *jobs.Book {
 	defer s.mu.Unlock()
 	s.Group.Look(func(r kv.Reader) {
 		if jobs.Changes.Moved(r, &s.mark) || s.book == nil {
-			s.book = jobs.Load(r)
+			s.book = jobs.Load(s.Catalog, r)
 			s.board.setBook(s.book)
 		}
 	})

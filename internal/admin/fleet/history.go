@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/observe/failures"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -31,14 +32,28 @@ type lastSeen struct {
 	Time          time.Time
 }
 
-var addFailure = consensus.Command[api.Run, rpc.Empty]{Kind: "jobs.failed", Format: 6, Apply: func(tx kv.Tx, _ consensus.Position, run *api.Run) (*rpc.Empty, error) {
+var addFailure = consensus.Command[api.Run, rpc.Empty]{Kind: "jobs.failed", Format: 6, Apply: keepFailure}
+
+func keepFailure(tx kv.Tx, _ consensus.Position, run *api.Run) (*rpc.Empty, error) {
 	key := []byte(failedPrefix + run.Host)
 	runs, _ := kv.Load[[]api.Run](tx, key)
 	if !slices.ContainsFunc(runs, func(old api.Run) bool { return old.Ended.Equal(run.Ended) && old.Dataset == run.Dataset }) {
 		kv.Store(tx, key, append(runs[max(0, len(runs)+1-keptFailures):], *run))
 	}
 	return &rpc.Empty{}, nil
-}}
+}
+
+// failuresIn returns the runs in a host's row that have ended since a time.
+func (s *Service) failuresIn(row []byte, since time.Time) (runs []api.Run) {
+	for _, run := range kv.Decode[[]api.Run](row) {
+		if !run.Ended.Before(since) {
+			run.Message = string(s.Catalog.Names.Open(run.Sealed, redact.Text(run.Message)))
+			run.Sealed = nil
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
 
 var keepSeen = consensus.Command[[]lastSeen, rpc.Empty]{Kind: "jobs.seen", Format: 6, Apply: func(tx kv.Tx, _ consensus.Position, all *[]lastSeen) (*rpc.Empty, error) {
 	for _, seen := range *all {
@@ -75,7 +90,7 @@ func (s *Service) Failed(ctx context.Context, report failures.Report) {
 	})
 	if allowed {
 		_, _ = addFailure.Propose(ctx, s.Group, &api.Run{ // The catalog's record stands in for one that is lost.
-			Host: report.Host, Dataset: report.Dataset, State: api.RunFailed, Message: report.Message,
+			Host: report.Host, Dataset: report.Dataset, State: api.RunFailed, Message: string(report.Message), Sealed: report.Sealed,
 			Started: report.Time.Add(-max(0, report.Took)), Ended: report.Time, Snapshot: report.Saved,
 		})
 	}

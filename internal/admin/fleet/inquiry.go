@@ -171,10 +171,14 @@ func (s *Service) askSite(ctx context.Context, q *inquiry) *hearsay {
 	}
 	_, _ = s.Group.Barrier(ctx) // Without a leader there is no later state.
 	matches, now := q.matcher(), clock.Now()
+	var since time.Time
+	if q.Since > 0 {
+		since = now.Add(-q.Since)
+	}
 	s.Group.Look(func(r kv.Reader) {
 		for key, value := range r.Scan([]byte(failedPrefix+q.After), kv.PrefixEnd([]byte(failedPrefix+q.Last))) {
 			if q.Failed && matches(string(key[len(failedPrefix):])) {
-				heard.Failed = append(heard.Failed, slices.DeleteFunc(kv.Decode[[]api.Run](value), func(run api.Run) bool { return q.Since > 0 && now.Sub(run.Ended) > q.Since })...)
+				heard.Failed = append(heard.Failed, s.failuresIn(value, since)...)
 			}
 		}
 		for key, value := range kv.Prefix(r, []byte(sightingPrefix)) {

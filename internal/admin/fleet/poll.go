@@ -12,7 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -64,7 +64,7 @@ func (s *Service) hideNames(host string, runs []api.AgentRun) {
 	for i := range runs {
 		if runs[i].Message != "" {
 			s.Group.Look(func(r kv.Reader) {
-				if members.Fenced(r, host) {
+				if catalog.Fenced(r, host) {
 					runs[i].Message = api.FencedMessage
 				}
 			})
@@ -117,7 +117,7 @@ func checkPoll(req *api.PollRequest) error {
 		if !known || trust.CheckName(r.Job) != nil || len(r.Asks)+len(r.Queued) > 2*api.MaxAsks {
 			return rpc.Errorf(rpc.Invalid, "the poll has a malformed run of %.80q", r.Job)
 		}
-		r.Message = api.FailureMessage(r.Message)
+		r.Message = api.FailureMessage(string(r.Message))
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (s *Service) Runs(ctx context.Context, req *api.RunsRequest) (*api.RunsResp
 			if all {
 				saved = s.saved(r, &q, now)
 			}
-			heard.Failed = append(heard.Failed, standing(r, &q, now, heard.Failed)...)
+			heard.Failed = append(heard.Failed, s.standing(r, &q, now, heard.Failed)...)
 			return nil
 		}); err != nil {
 			return nil, err
@@ -72,7 +72,8 @@ func (seen *sighting) runs(now time.Time, ended bool) (runs []api.Run) {
 	for _, a := range append(seen.Agents, agentSighting{Runs: seen.Begun}) {
 		for _, r := range a.Runs {
 			run := api.Run{
-				Host: seen.Host, Dataset: r.Job, State: r.State, Started: now.Add(-r.Age), Snapshot: r.Snapshot, Message: r.Message, Progress: r.Progress, Agent: a.Instance,
+				Host: seen.Host, Dataset: r.Job, State: r.State, Started: now.Add(-r.Age), Snapshot: r.Snapshot,
+				Message: string(r.Message), Progress: r.Progress, Agent: a.Instance,
 			}
 			same := func(shown api.Run) bool {
 				return shown.State == api.RunRunning && shown.Dataset == r.Job && (shown.Agent == a.Instance || a.Instance.IsZero())
@@ -145,12 +146,12 @@ func (s *Service) saved(r kv.Reader, q *inquiry, now time.Time) (runs []api.Run)
 }
 
 // standing returns the failures that the catalog has and no site has told of, as when their site is away.
-func standing(r kv.Reader, q *inquiry, now time.Time, told []api.Run) (runs []api.Run) {
+func (s *Service) standing(r kv.Reader, q *inquiry, now time.Time, told []api.Run) (runs []api.Run) {
 	type identity struct {
 		host string
 		time int64
 	}
-	known, matches, records := map[identity]bool{}, q.matcher(), failures.Records(r)
+	known, matches, records := map[identity]bool{}, q.matcher(), failures.Book{Catalog: s.Catalog}.Records(r)
 	for _, run := range told {
 		known[identity{run.Host, run.Ended.Unix()}] = true
 	}
@@ -161,7 +162,9 @@ func standing(r kv.Reader, q *inquiry, now time.Time, told []api.Run) (runs []ap
 		all, _ := records.Read(host)
 		for _, f := range all {
 			if !known[identity{host, f.Time.Unix()}] && (q.Since == 0 || now.Sub(f.Time) <= q.Since) {
-				runs = append(runs, api.Run{Host: host, Dataset: f.Dataset, State: api.RunFailed, Started: f.Time, Ended: f.Time, Message: f.Message})
+				runs = append(runs, api.Run{
+					Host: host, Dataset: f.Dataset, State: api.RunFailed, Started: f.Time, Ended: f.Time, Message: string(f.Message),
+				})
 			}
 		}
 	}

@@ -29,7 +29,7 @@ const (
 // Edit is an operator's change to a job. Unless it is a Set, Job has only its Name.
 type Edit struct {
 	Action Action
-	Job    api.CentralJob
+	Job    Stored
 	Time   time.Time
 	Try    settings.Try
 }
@@ -46,18 +46,18 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand { return []consensus.An
 
 // Apply makes an edit.
 func Apply(c *catalog.Catalog, tx kv.Tx, e *Edit) error {
-	b, name := Load(tx), e.Job.Name
+	b, name := Load(c, tx), e.Job.Name
 	old := new(job)
 	if b.jobs[name] != nil {
 		old = b.jobs[name]
 	}
-	next, err := b.edited(old, e)
+	next, err := b.edited(old, e.Action, e.Job.open(c))
 	if err != nil {
 		return err
 	}
 	a := settings.Assignment{Topic: jobTopic, Name: name, Label: "job " + name, Try: e.Try}
 	if next != nil {
-		a.Value = kv.Encode(next)
+		a.Value = kv.Encode(Seal(c, tx, *next))
 	}
 	if len(a.Value) > maxEncoded {
 		return rpc.Errorf(rpc.Invalid, "the job takes %d bytes, and the limit is %d: replace some names with a pattern", len(a.Value), maxEncoded)
@@ -67,15 +67,16 @@ func Apply(c *catalog.Catalog, tx kv.Tx, e *Edit) error {
 		return err
 	}
 	done := change{Revision: max(old.Revision+1, uint64(max(0, e.Time.UnixMilli()))), Time: e.Time}
-	done.Wider, done.Narrowed = old.widerThan(next, e.Time)
+	if wider, since := old.widerThan(next, e.Time); wider != nil {
+		done.Wider, done.Narrowed = new(Seal(c, tx, *wider)), since
+	}
 	return settings.Set(c.Log, tx, changeTopic, name+"/"+c.Site, kv.Encode(&done))
 }
 
 // edited returns what a job becomes, which is nil if it is removed.
-func (b *Book) edited(old *job, e *Edit) (*api.CentralJob, error) {
-	next := e.Job
+func (b *Book) edited(old *job, action Action, next api.CentralJob) (*api.CentralJob, error) {
 	switch {
-	case e.Action == Set:
+	case action == Set:
 		next.Paused = len(old.versions) > 0
 		for _, v := range old.versions {
 			next.Paused = next.Paused && v.Paused
@@ -83,11 +84,11 @@ func (b *Book) edited(old *job, e *Edit) (*api.CentralJob, error) {
 		return &next, b.check(&next)
 	case len(old.versions) == 0:
 		return nil, ErrNoSuchJob(next.Name)
-	case e.Action == Remove:
+	case action == Remove:
 		return nil, nil
 	}
 	for i, v := range old.versions {
-		v.Paused = e.Action == Pause
+		v.Paused = action == Pause
 		if i > 0 && string(kv.Encode(v.CentralJob)) != string(kv.Encode(next)) {
 			return nil, rpc.Errorf(rpc.Conflict, "job %s was changed at sites that were apart: see both versions with `meshvault job list`, and set it again first", next.Name)
 		}

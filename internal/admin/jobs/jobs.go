@@ -17,11 +17,12 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 const (
-	jobTopic = "jobs/1/job" // name -> api.CentralJob
+	jobTopic = "jobs/1/job" // name -> Stored
 	// changeTopic is apart, so that the same change made on both sides of a cut is no dispute.
 	changeTopic = "jobs/1/changed" // name/site -> change
 )
@@ -35,8 +36,8 @@ type change struct {
 	Revision uint64
 	Time     time.Time
 	// Wider is what the job was before it was last narrowed or removed, at the time Narrowed.
-	Wider    *api.CentralJob `cbor:",omitzero"`
-	Narrowed time.Time       `cbor:",omitzero"`
+	Wider    *Stored   `cbor:",omitzero"`
+	Narrowed time.Time `cbor:",omitzero"`
 }
 
 // Book is the jobs of one state of the catalog. It never changes. The zero value has none.
@@ -50,6 +51,8 @@ type Book struct {
 type job struct {
 	versions []version
 	change
+	// wider is the change's Wider, opened.
+	wider *api.CentralJob
 }
 
 type version struct {
@@ -76,7 +79,7 @@ func (all Patterns) Match(host string) bool {
 }
 
 // Load reads the jobs.
-func Load(r kv.Reader) *Book {
+func Load(c *catalog.Catalog, r kv.Reader) *Book {
 	b := &Book{jobs: map[string]*job{}}
 	of := func(name string) *job {
 		b.jobs[name] = cmp.Or(b.jobs[name], new(job))
@@ -84,11 +87,17 @@ func Load(r kv.Reader) *Book {
 	}
 	for s := range settings.All(r, changeTopic) {
 		name, _, _ := strings.Cut(s.Key, "/")
-		if c := (change{}); kv.Unmarshal(s.Value, &c) == nil && c.Revision > of(name).Revision {
-			of(name).change = c
+		var last change
+		if kv.Unmarshal(s.Value, &last) != nil || last.Revision <= of(name).Revision {
+			continue
+		}
+		of(name).change, of(name).wider = last, nil
+		if last.Wider != nil {
+			of(name).wider = new(last.Wider.open(c))
 		}
 	}
-	for _, v := range settings.InForce[api.CentralJob](r, jobTopic) {
+	for _, stored := range settings.InForce[Stored](r, jobTopic) {
+		v := stored.open(c)
 		j := of(v.Name)
 		j.versions = append(j.versions, version{v, Compile(v.Hosts...), forAgent(v, j.Revision)})
 		b.names = append(b.names, v.Name)

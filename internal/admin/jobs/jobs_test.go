@@ -39,7 +39,7 @@ func twoSites(t *testing.T) (a, b *site) {
 }
 
 func (s *site) try(action jobs.Action, job api.CentralJob, try settings.Try) error {
-	return jobs.Apply(s.Catalog, s.tx, &jobs.Edit{Action: action, Job: job, Time: s.now, Try: try})
+	return jobs.Apply(s.Catalog, s.tx, &jobs.Edit{Action: action, Job: jobs.Stored{CentralJob: job}, Time: s.now, Try: try})
 }
 
 func (s *site) edit(action jobs.Action, job api.CentralJob) {
@@ -72,7 +72,7 @@ func TestChangesMadeApartSaveWhatEitherNames(t *testing.T) {
 	b.edit(jobs.Set, other)
 	meet(a, b)
 	for _, s := range []*site{a, b} {
-		book := jobs.Load(s.tx)
+		book := jobs.Load(s.Catalog, s.tx)
 		if both := book.Job("web-1", "files"); fmt.Sprint(both.Paths, both.Exclude, both.Every) != "[/srv /etc] [*.tmp !keep.tmp] 1h0m0s" {
 			t.Errorf("site %s runs %+v", s.Site, both)
 		}
@@ -93,7 +93,7 @@ func TestChangesMadeApartSaveWhatEitherNames(t *testing.T) {
 		}
 		a.edit(action, other)
 		b.edit(jobs.Set, files("/home"))
-		if meet(a, b); jobs.Load(a.tx).Job("web-1", "files").Paused {
+		if meet(a, b); jobs.Load(a.Catalog, a.tx).Job("web-1", "files").Paused {
 			t.Error("the job does not run")
 		}
 	}
@@ -104,7 +104,7 @@ func TestASiteThatIsBehindTellsAnAgentNothing(t *testing.T) {
 	a.now = a.now.AddDate(1, 0, 0) // Its clock is wrong.
 	says := func(s *site, held []api.AgentJob, want string) []api.AgentJob {
 		t.Helper()
-		changed, dropped := jobs.Load(s.tx).News("web-1", held)
+		changed, dropped := jobs.Load(s.Catalog, s.tx).News("web-1", held)
 		if got := fmt.Sprint(len(changed), len(dropped)); got != want {
 			t.Fatalf("site %s says %s, want %s", s.Site, got, want)
 		}
@@ -133,12 +133,12 @@ func TestALateRequestUndoesNothing(t *testing.T) {
 	}
 	late := settings.Try{Key: record.NewKey(), Seen: ledger.Version(a.tx)}
 	a.edit(jobs.Set, files("/srv"))
-	revision := jobs.Load(a.tx).Revision("files")
+	revision := jobs.Load(a.Catalog, a.tx).Revision("files")
 	if err := a.try(jobs.Remove, files(), late); rpc.CodeOf(err) != rpc.Overtaken {
 		t.Errorf("a late removal got %v", err)
 	}
 	_ = a.try(jobs.Set, files("/etc"), first)
-	if book := jobs.Load(a.tx); book.Job("web-1", "files").Paths[0] != "/srv" || book.Revision("files") != revision {
+	if book := jobs.Load(a.Catalog, a.tx); book.Job("web-1", "files").Paths[0] != "/srv" || book.Revision("files") != revision {
 		t.Errorf("a repeated request has left %+v", book.All())
 	}
 }

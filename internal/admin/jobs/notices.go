@@ -46,13 +46,13 @@ func (j *job) widerThan(next *api.CentralJob, now time.Time) (wider *api.Central
 			wider, since = v, now
 		}
 	}
-	if j.Wider == nil || now.Sub(j.Narrowed) > noticeLife || !narrower(next, j.Wider) {
+	if j.wider == nil || now.Sub(j.Narrowed) > noticeLife || !narrower(next, j.wider) {
 		return wider, since
 	}
 	if wider == nil {
-		return j.Wider, j.Narrowed
+		return j.wider, j.Narrowed
 	}
-	first := *j.Wider
+	first := *j.wider
 	if hosts := union(first.Hosts, wider.Hosts); len(strings.Join(hosts, " ")) < api.MaxJobBytes {
 		first.Hosts = hosts
 	}
@@ -73,7 +73,7 @@ func (b *Book) Notices(hosts []string, now time.Time) []api.JobNotice {
 			}
 		}
 		notices = append(notices, paused)
-		if j.Wider != nil && now.Sub(j.Narrowed) <= noticeLife {
+		if j.wider != nil && now.Sub(j.Narrowed) <= noticeLife {
 			notices = append(notices, b.narrowing(name, hosts))
 		}
 	}
@@ -82,7 +82,7 @@ func (b *Book) Notices(hosts []string, now time.Time) []api.JobNotice {
 
 func (b *Book) narrowing(name string, hosts []string) api.JobNotice {
 	j, ways := b.jobs[name], map[string]bool{}
-	notice, earlier := api.JobNotice{Job: name, Change: "removed", Time: j.Narrowed}, Compile(j.Wider.Hosts...)
+	notice, earlier := api.JobNotice{Job: name, Change: "removed", Time: j.Narrowed}, Compile(j.wider.Hosts...)
 	lost := map[*api.CentralJob][]string{nil: {"fewer hosts"}}
 	for _, host := range hosts {
 		if !earlier.Match(host) {
@@ -90,7 +90,7 @@ func (b *Book) narrowing(name string, hosts []string) api.JobNotice {
 		}
 		own := b.Job(host, name)
 		if _, known := lost[own]; !known {
-			lost[own] = lessThan(own, j.Wider)
+			lost[own] = lessThan(own, j.wider)
 		}
 		notice.Hosts += min(len(lost[own]), 1)
 		for _, way := range lost[own] {

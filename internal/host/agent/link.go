@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/failover"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -260,7 +261,7 @@ func (a *agent) sayGoodbye(ctx context.Context) {
 }
 
 // fitToTell returns a run's message as the sites may hear it.
-func (a *agent) fitToTell(message string) string {
+func (a *agent) fitToTell(message string) redact.Text {
 	if message == "" {
 		return ""
 	}

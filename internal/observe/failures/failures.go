@@ -8,6 +8,7 @@
 package failures
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"strconv"
@@ -17,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -49,6 +51,8 @@ type Record struct {
 	Config string     `json:"config,omitzero" cbor:"config,omitzero" format:"5"`
 	// Unsynced says that the site may have been rolled back, and so may not have known all of its own snapshots.
 	Unsynced bool `json:"unsynced,omitzero" cbor:"unsynced,omitzero" format:"5"`
+	// Sealed takes the place of the Message in the catalog.
+	Sealed redact.Sealed `json:"-" cbor:"sealed,omitzero" format:"7"`
 
 	key string
 	sum chunk.Name
@@ -90,14 +94,23 @@ func hostOf(key string) (string, bool) {
 }
 
 // Records is the source of a table that holds each host's failures, oldest first. Not all of them stand.
-func Records(r kv.Reader) follow.Source[string, []Record] {
+func (b Book) Records(r kv.Reader) follow.Source[string, []Record] {
 	return follow.Source[string, []Record]{
 		Topic: changes, All: settings.Subjects(r, topic, hostOf),
 		Read: func(host string) ([]Record, bool) {
-			all := under(r, host+"/")
+			all := b.opened(r, host)
 			return all, len(all) > 0
 		},
 	}
+}
+
+// opened returns a host's failures with their messages.
+func (b Book) opened(r kv.Reader, host string) []Record {
+	all := under(r, host+"/")
+	for i := range all {
+		all[i].Message = b.Catalog.Names.Open(all[i].Sealed, all[i].Message)
+	}
+	return all
 }
 
 // under returns the failures that have no tombstone.
@@ -132,6 +145,8 @@ type Report struct {
 	Time time.Time
 	// LateAfter is how long the dataset's jobs may go without a backup.
 	LateAfter time.Duration
+	// Sealed takes the place of the Message.
+	Sealed redact.Sealed `cbor:",omitzero" format:"7"`
 }
 
 // spent counts a host's reports in one hour of the site's running time.
@@ -189,7 +204,7 @@ func (b Book) stands(r kv.Reader, host string, f Record) bool {
 
 // Standing returns a dataset's failures that stand, the oldest first.
 func (b Book) Standing(r kv.Reader, name catalog.DatasetName) (standing []api.Failure) {
-	for _, f := range under(r, name.Host+"/") {
+	for _, f := range b.opened(r, name.Host) {
 		if f.Dataset == name.Dataset && b.stands(r, name.Host, f) {
 			standing = append(standing, f.Failure)
 		}
@@ -208,7 +223,8 @@ func (b Book) keyFor(r kv.Reader, report *Report) (key string, err error) {
 	}
 	if i := slices.IndexFunc(own, sameJob); i >= 0 {
 		f := own[i]
-		if f.Cause == report.Cause && f.Message == report.Message && report.Time.Sub(f.Time).Abs() < time.Hour && b.stands(r, report.Host, f) {
+		same := f.Cause == report.Cause && f.Message == report.Message && bytes.Equal(f.Sealed, report.Sealed)
+		if same && report.Time.Sub(f.Time).Abs() < time.Hour && b.stands(r, report.Host, f) {
 			return "", nil
 		}
 		key = f.key
@@ -238,7 +254,7 @@ func (b Book) Add(tx kv.Tx, report *Report) error {
 	kv.Store(tx, []byte(spentPrefix+report.Host), &s)
 	f := Record{
 		Failure: api.Failure{Cause: report.Cause, Message: report.Message, Site: b.Catalog.Site, Time: report.Time},
-		Dataset: report.Dataset, After: b.lastOrder(tx, report.Host, report.Dataset),
+		Dataset: report.Dataset, After: b.lastOrder(tx, report.Host, report.Dataset), Sealed: report.Sealed,
 	}
 	if report.Dataset != "" {
 		f.Job, f.Recipe, f.Until = report.Job, report.Recipe, report.Time.Add(report.LateAfter)

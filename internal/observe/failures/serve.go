@@ -12,8 +12,8 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -43,10 +43,12 @@ func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Re
 			return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 		}
 		report, key := &Report{FailureRequest: *req, Time: clock.Now().UTC()}, ""
-		report.Cause, report.Message = known(req.Cause), api.FailureMessage(req.Message)
+		report.Cause, report.Message = known(req.Cause), api.FailureMessage(string(req.Message))
 		group.Look(func(r kv.Reader) {
-			if members.Fenced(r, req.Host) {
+			if catalog.Fenced(r, req.Host) {
 				report.Message = api.FencedMessage
+			} else if formats.BetweenSites(r) >= 7 {
+				report.Message, report.Sealed = "", b.Catalog.Names.Seal(r, report.Message, req.Host)
 			}
 		})
 		if heard != nil {

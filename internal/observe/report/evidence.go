@@ -35,7 +35,7 @@ func (s *Service) evidence(ctx context.Context, req *api.EvidenceRequest) (*api.
 	var book *jobs.Book
 	var retired map[string]time.Time
 	s.Group.Look(func(r kv.Reader) {
-		expected, book, resp.Remembers = loadExpectations(r), jobs.Load(r), s.Catalog.Trash.Elapsed(r)
+		expected, book, resp.Remembers = loadExpectations(r), jobs.Load(s.Catalog, r), s.Catalog.Trash.Elapsed(r)
 		retired = retention.Retired(r, access.Register{Catalog: s.Catalog}.Enrolment)
 	})
 	for _, row := range hosts.Datasets {

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/observe/failures"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -65,7 +66,7 @@ func (j *judge) withFailures(rows []api.DatasetReport, standing map[catalog.Data
 func byCause(rows []api.DatasetReport) []api.FailureGroup {
 	groups := []api.FailureGroup{}
 	for _, cause := range api.Causes() {
-		group, hosts, messages := api.FailureGroup{Cause: cause}, map[string]bool{}, map[string]int{}
+		group, hosts, messages := api.FailureGroup{Cause: cause}, map[string]bool{}, map[redact.Text]int{}
 		for i := range rows {
 			failed := rows[i].FailuresBy(cause)
 			group.Datasets += min(len(failed), 1)
@@ -88,7 +89,8 @@ func byCause(rows []api.DatasetReport) []api.FailureGroup {
 func (f *figures) endedFailures(r kv.Reader, now time.Time) (hosts []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.failures.Update(r, 0, failures.Records(r)); len(f.failures.Values) > 0 && !rebuild.IsReplaying(r) {
+	f.failures.Update(r, 0, failures.Book{Catalog: f.cat}.Records(r))
+	if len(f.failures.Values) > 0 && !rebuild.IsReplaying(r) {
 		f.update(r, now, 0)
 		_, hosts = f.sortFailures()
 	}

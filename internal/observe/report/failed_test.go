@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/observe/failures"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
@@ -18,7 +19,7 @@ import (
 )
 
 func (s *site) report(host, dataset string, cause api.Cause, message string) error {
-	req := api.FailureRequest{Host: host, Dataset: dataset, Job: new(record.Snapshot).Job(), Cause: cause, Message: message}
+	req := api.FailureRequest{Host: host, Dataset: dataset, Job: new(record.Snapshot).Job(), Cause: cause, Message: redact.Text(message)}
 	return failures.Book{Catalog: s.Catalog}.Add(s.tx, &failures.Report{FailureRequest: req, Time: morning.Add(-time.Hour)})
 }
 
@@ -74,7 +75,7 @@ func TestAnotherJobEndsAFailureOnlyOnceItsOwnWouldBeLate(t *testing.T) {
 	s := newSite(t, "a")
 	book := failures.Book{Catalog: s.Catalog}
 	fail := func(path string) {
-		req := api.FailureRequest{Host: "db", Dataset: "default", Job: record.JobOf([]string{path}), Message: path}
+		req := api.FailureRequest{Host: "db", Dataset: "default", Job: record.JobOf([]string{path}), Message: redact.Text(path)}
 		if err := book.Add(s.tx, &failures.Report{FailureRequest: req, Time: morning.Add(-10 * time.Hour), LateAfter: 5 * time.Hour}); err != nil {
 			t.Fatal(err)
 		}
@@ -94,7 +95,7 @@ func TestAnotherJobEndsAFailureOnlyOnceItsOwnWouldBeLate(t *testing.T) {
 		if err := book.Tidy(s.tx, new(s.kept.endedFailures(s.tx, morning))); err != nil {
 			t.Fatal(err)
 		}
-		kept, _ := failures.Records(s.tx).Read("db")
+		kept, _ := book.Records(s.tx).Read("db")
 		if want := step.stand > 0; reported != want || shown != want || len(kept) != step.stand {
 			t.Errorf("after %+v: in the report %t, on the dataset's page %t, and the catalog has %+v", step, reported, shown, kept)
 		}

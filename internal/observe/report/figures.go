@@ -165,6 +165,6 @@ func (f *figures) update(r kv.Reader, now time.Time, leeway int) map[string]bool
 	})
 	f.expected = expected
 	f.tests.Update(r, 0, testrestore.Records(r))
-	f.failures.Update(r, 0, failures.Records(r))
+	f.failures.Update(r, 0, failures.Book{Catalog: f.cat}.Records(r))
 	return f.enrolled.Hosts(access.Register{Catalog: f.cat}, r)
 }

@@ -21,7 +21,7 @@ type central struct {
 
 func (f *figures) central(j *judge, r kv.Reader) *central {
 	if jobs.Changes.Moved(r, &f.jobsMark) || f.jobs == nil {
-		f.jobs = jobs.Load(r)
+		f.jobs = jobs.Load(f.cat, r)
 	}
 	j.book = f.jobs
 	c := &central{judge: j, snapshots: f.cat.Snapshots, r: r}

@@ -13,7 +13,7 @@ import (
 )
 
 func (s *site) edit(action jobs.Action, job api.CentralJob, age time.Duration) {
-	s.check(jobs.Apply(s.Catalog, s.tx, &jobs.Edit{Action: action, Job: job, Time: morning.Add(-age), Try: settings.Try{Key: record.NewKey()}}))
+	s.check(jobs.Apply(s.Catalog, s.tx, &jobs.Edit{Action: action, Job: jobs.Stored{CentralJob: job}, Time: morning.Add(-age), Try: settings.Try{Key: record.NewKey()}}))
 }
 
 func jobOf(name, hosts string, schedule timetable.Schedule) api.CentralJob {

@@ -49,6 +49,9 @@ type Catalog struct {
 	Surplus   *Surplus
 	Retrials  *Retrials
 	Buckets   *Buckets
+
+	// Names must be set by a node that takes or shows failures and jobs.
+	Names Names
 }
 
 // rules is the configuration that all parts share.
