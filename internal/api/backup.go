@@ -88,8 +88,9 @@ type BeginRequest struct {
 	Elapsed time.Duration
 	// Version is that of the host's program.
 	Version string `cbor:"Version?,omitzero"`
-	// FenceRules are as in a FenceRequest.
+	// FenceRules and FenceNames are as in a FenceRequest.
 	FenceRules record.Vector `cbor:"FenceRules?,omitzero"`
+	FenceNames []string      `cbor:"FenceNames?,omitzero"`
 }
 
 // BeginResponse tells a host what to build on and where to send.

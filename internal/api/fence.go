@@ -15,10 +15,11 @@ var AskFence = rpc.Method[FenceRequest, FenceResponse]{
 	Effect: rpc.Reads, ServedBy: rpc.RetiredSites, Audit: rpc.NoEntry,
 }
 
-// FenceRequest has the Rules of the Fence that the caller remembers for the host.
+// FenceRequest has the Rules and Names of the Fence that the caller remembers for the host.
 type FenceRequest struct {
 	Host  string
 	Rules record.Vector
+	Names []string `cbor:"Names?,omitzero"`
 }
 
 // FenceResponse has a nil Fence if the site lacks one of those rules, or has never had any.
@@ -35,6 +36,8 @@ type Fence struct {
 	Only   []string `cbor:",omitzero"`
 	// Rules are the positions of the placement rules from which it comes.
 	Rules record.Vector `cbor:",omitzero"`
+	// Names are those of the rules that count for the host.
+	Names []string `cbor:"Names?,omitzero"`
 }
 
 // Allows reports whether a site is inside the fence.

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -38,7 +39,7 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 				share := f.Catalog.Mesh.Placement(r).Of(listed.Snapshot.Host)
 				version, expired, keepers, ruled, unkept = v, e.Expired(), share.Keepers, len(share.Rules) > 0, len(share.Keepers) == 0
 				resp.Sites = slices.DeleteFunc(slices.Clone(e.Sites), func(site string) bool { return slices.Contains(doubted, site) })
-				if !slices.Contains(keepers, f.Catalog.Site) { // It is a branch, or has yet to hear that it was added.
+				if !slices.Contains(keepers, f.Catalog.Site) && !f.isSurplus(r, &e) { // It is a branch, or has yet to hear that it was added.
 					keepers = append(keepers, f.Catalog.Site)
 				}
 				replaying = rebuild.IsReplaying(r) // The mesh may have members that the site has forgotten.
@@ -47,13 +48,17 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 		if ruled && !replaying && unkept && req.Sites == 0 {
 			return nil, rpc.Errorf(rpc.Elsewhere, "the placement rules leave host %s no keeper", listed.Snapshot.Host)
 		}
-		if ruled && !replaying && req.Sites > max(len(keepers), len(resp.Sites)) {
+		if ruled && !replaying && req.Sites > max(len(keepers), 1) {
 			return nil, rpc.Errorf(rpc.Elsewhere, "can't wait for %d sites: by the placement rules, only %s will have it", req.Sites, strings.Join(keepers, ", "))
 		}
 		if req.Sites < 0 || !ruled && req.Sites > len(keepers) && !replaying {
 			return nil, rpc.Errorf(rpc.Invalid, "can't wait for %d sites: the mesh has %d", req.Sites, len(keepers))
 		}
 		resp.Done = len(resp.Sites) >= req.Sites
+		if ruled && req.Sites > 1 { // The other copies are about to be dropped.
+			lasting := slices.DeleteFunc(slices.Clone(resp.Sites), func(site string) bool { return !slices.Contains(keepers, site) })
+			resp.Done = len(lasting) >= req.Sites
+		}
 		if req.Sites == 0 {
 			resp.Done = !replaying && !slices.ContainsFunc(keepers, func(site string) bool { return !slices.Contains(resp.Sites, site) })
 		}
@@ -71,6 +76,12 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 			version, doubted = 0, slices.DeleteFunc(doubted, func(other string) bool { return other == site })
 		}
 	}
+}
+
+// isSurplus reports whether this site will drop a snapshot as soon as the keepers have it.
+func (f *front) isSurplus(r kv.Reader, e *catalog.Entry) bool {
+	name := catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset}
+	return e.Elsewhere() || slices.Contains(f.Catalog.Surplus.Of(r, name), e.ID)
 }
 
 // askAfresh calls some other sites until ctx ends. It yields each once it has answered, and all its records are here.

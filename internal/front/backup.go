@@ -42,7 +42,9 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	}
 	var seen uint64
 	var fence *api.Fence
-	f.Group.Look(func(r kv.Reader) { seen, fence = changes.Position(r), f.tellFence(r, req.Host, req.FenceRules) })
+	f.Group.Look(func(r kv.Reader) {
+		seen, fence = changes.Position(r), f.tellFence(r, req.Host, req.FenceRules, req.FenceNames)
+	})
 	return &api.BeginResponse{
 		Base: f.describeID(begun.Base), Parents: begun.Parents, Began: begun.Began, LastPack: begun.LastPack, TakesRaw: begun.TakesRaw,
 		Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing, Started: begun.Started, OtherJobs: begun.OtherJobs, Seen: seen,

@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -27,13 +28,16 @@ func (f *front) mustBeInside(host string) (err error) {
 }
 
 // tellFence returns what a host is to remember, or nil if this site may have lost a rule that the host has heard of.
-func (f *front) tellFence(r kv.Reader, host string, remembered record.Vector) *api.Fence {
-	if kv.Format(r) < 6 || !members.EverRuled(r) || !ledger.Vector(r).Covers(remembered) {
+// A change that the whole mesh has lost binds the host only until an operator changes one of the host's rules again.
+func (f *front) tellFence(r kv.Reader, host string, heard record.Vector, names []string) *api.Fence {
+	if kv.Format(r) < 6 || !members.EverRuled(r) {
 		return nil
 	}
-	fence := f.fenceOf(r, host)
-	fence.Rules = members.RulePositions(r)
-	return &fence
+	share := f.shares(r)(host)
+	if !ledger.Vector(r).Covers(heard) && !f.Catalog.Mesh.ChangedSince(r, slices.Concat(share.Rules, names), heard) {
+		return nil
+	}
+	return &api.Fence{Fenced: share.Fenced, Only: share.Fence, Rules: members.RulePositions(r), Names: share.Rules}
 }
 
 func (f *front) askFence(ctx context.Context, req *api.FenceRequest) (*api.FenceResponse, error) {
@@ -43,7 +47,7 @@ func (f *front) askFence(ctx context.Context, req *api.FenceRequest) (*api.Fence
 	}
 	resp := &api.FenceResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
-		resp.Fence, resp.Sites = f.tellFence(r, host, req.Rules), f.Catalog.Mesh.Addresses(r)
+		resp.Fence, resp.Sites = f.tellFence(r, host, req.Rules, req.Names), f.Catalog.Mesh.Addresses(r)
 		return nil
 	})
 }

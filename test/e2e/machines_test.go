@@ -59,12 +59,13 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 			t.Fatalf("the old machines gave the site's status: %s", said)
 		}
 	}
+	w.verify(b)
 	// This lasts long enough for the host to look at the addresses that the site has not named.
 	dump := "for i in 1 2 3 4 5 6 7 8; do head -c 6000000 /dev/urandom; sleep 0.6; done"
 	var saved struct{ ID string }
 	w.check(a.Ask(w.ctx, &saved, "backup", "--host", "db", "--stdin-from-command", "--", "sh", "-c", dump))
 	w.run(a, "forget", saved.ID)
-	w.verify(b)
+	w.awaitAll(b)
 	kill(old.Nodes...)
 	w.awaitAll(a)
 	w.heal(a)

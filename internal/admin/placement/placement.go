@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -53,14 +54,23 @@ func (s *Service) set(ctx context.Context, req *api.SetPlacementRequest) (*rpc.E
 	if err := s.Group.Read(ctx, func(r kv.Reader) error { return s.check(r, rule) }); err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, s.Gossip.Assign(ctx, rule.Assignment())
+	return &rpc.Empty{}, s.assign(ctx, rule.Assignment())
 }
 
 func (s *Service) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {
 	if err := s.Group.Read(ctx, func(r kv.Reader) error { return s.checkRemoval(r, req.Name) }); err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, s.Gossip.Assign(ctx, members.Removal(req.Name))
+	return &rpc.Empty{}, s.assign(ctx, members.Removal(req.Name))
+}
+
+func (s *Service) assign(ctx context.Context, change settings.Assignment) error {
+	s.Group.Look(func(r kv.Reader) {
+		if formats.BetweenSites(r) >= 7 { // No later change then lacks its own Heard.
+			change.Heard = members.HeardRules(r)
+		}
+	})
+	return s.Gossip.Assign(ctx, change)
 }
 
 func without(rules []members.Rule, name string) []members.Rule {

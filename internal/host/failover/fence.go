@@ -53,6 +53,10 @@ func (f *Fence) Learn(told *api.Fence) {
 	}
 }
 
+func (f *Fence) request() *api.FenceRequest {
+	return &api.FenceRequest{Host: f.host, Rules: f.known.Rules, Names: f.known.Names}
+}
+
 // Ask learns from a site, if that or this machine knows of any fence. A site of an earlier release would not know the call.
 func (f *Fence) Ask(ctx context.Context, site *client.Site) error {
 	if f == nil {
@@ -61,7 +65,7 @@ func (f *Fence) Ask(ctx context.Context, site *client.Site) error {
 	if pong, err := client.Call(ctx, site, api.Ping, &rpc.Empty{}); err != nil || !pong.Fences && !f.known.Fenced {
 		return err
 	}
-	resp, err := client.Call(ctx, site, api.AskFence, &api.FenceRequest{Host: f.host, Rules: f.known.Rules})
+	resp, err := client.Call(ctx, site, api.AskFence, f.request())
 	if err == nil {
 		f.Learn(resp.Fence)
 		site.SetMesh(resp.Sites)
@@ -101,7 +105,7 @@ func ReportFailure(ctx context.Context, profile *config.Profile, sites []config.
 	return atFirstReady(ctx, profile, sites, func(ctx context.Context, n *node) error {
 		f := RecallFence(profile, req.Host)
 		if n.mayFence || f.known.Fenced {
-			resp, err := api.AskFence.Call(ctx, n.client, n.addr, &api.FenceRequest{Host: req.Host, Rules: f.known.Rules})
+			resp, err := api.AskFence.Call(ctx, n.client, n.addr, f.request())
 			if err != nil && !f.known.Fenced {
 				return fmt.Errorf("ask for the host's fence: %w", err)
 			} else if err == nil {

@@ -79,6 +79,7 @@ func New(config Config) *Gossip {
 	g := &Gossip{config: config, commands: newCommands(config.Catalog), backlogTurn: semaphore.NewWeighted(1)}
 	g.callers = rpc.WatchCallers(config.Mux)
 	callersMethod.Handle(config.Mux, g.serveCallers)
+	listedMethod.Handle(config.Mux, g.serveListed)
 	greetMethod.Handle(config.Mux, g.serveGreeting)
 	exchangeMethod.Handle(config.Mux, g.serve)
 	contactsMethod.Handle(config.Mux, g.serveContacts)

@@ -205,7 +205,7 @@ func startTooOld(t *testing.T, nodes int) (s *consensustest.Site, install func(v
 
 func demandUpgradeStep(t *testing.T, n *consensustest.Node, old *consensustest.Node) {
 	t.Helper()
-	if why := n.Group.Blocked(); !strings.Contains(why, "node "+old.Name+" runs release 0.4") || !strings.Contains(why, "to release 0.5 first") {
+	if why := n.Group.Blocked(); !strings.Contains(why, "node "+old.Name+" runs release "+(oldFormat-1).Release()) || !strings.Contains(why, "to release "+oldFormat.Release()+" first") {
 		t.Errorf("%s says %q", n.Name, why)
 	}
 }

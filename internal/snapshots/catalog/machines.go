@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
@@ -8,22 +11,50 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 )
 
-// Leftovers returns what superseded machines must record of the snapshots that no
-// other site in contact lists, or nil. A silent site may have been destroyed.
+// Successors is what a site's new machines have told its superseded ones: which of KeptOnlyHere they list. It is nil if they have not answered.
+type Successors map[record.ID]bool
+
+// uncopied yields the snapshots that these machines list, and no other site in contact. A silent site may have been destroyed.
 // Those in the trash count until the members have released them. It reads every snapshot.
-func (lg *Log) Leftovers(r kv.Reader, inContact Counted) *machines.Succession {
+func (lg *Log) uncopied(r kv.Reader, inContact Counted) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for e := range lg.snapshots.Roots(r) {
+			if e.Listed() && (!e.Expired() || e.Undeletable) && !inContact.AnyBesides(lg.Site, e.Sites) && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// KeptOnlyHere returns the uncopied snapshots of superseded machines that no other site will ever fetch, since the rules give their hosts
+// no other keeper. The catalog can't tell the new machines' copy from the old ones', so those must be asked.
+func (lg *Log) KeptOnlyHere(r kv.Reader, inContact Counted) (ids []record.ID) {
+	if !ledger.Superseded(r) || !Ruled(r) {
+		return nil
+	}
+	placed := readShares(r, true)
+	for e := range lg.uncopied(r, inContact) {
+		if slices.Equal(placed.of(e.Snapshot.Host).Keepers, []string{lg.Site}) {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
+// Leftovers returns what superseded machines must record of the snapshots that only they may have, or nil.
+func (lg *Log) Leftovers(r kv.Reader, inContact Counted, successors Successors) *machines.Succession {
 	if !ledger.Superseded(r) {
 		return nil
 	}
 	onlyHere := func(yield func(record.ID) bool) {
-		for e := range lg.snapshots.Roots(r) {
-			if e.Listed() && (!e.Expired() || e.Undeletable) && !inContact.AnyBesides(lg.Site, e.Sites) && !yield(e.ID) {
+		for e := range lg.uncopied(r, inContact) {
+			if !successors[e.ID] && !yield(e.ID) {
 				return
 			}
 		}
 	}
 	limit := lg.limits.batch
-	if !inContact.AnyBesides(lg.Site, lg.Mesh.Placement(r).AllKeepers()) {
+	if successors == nil && !inContact.AnyBesides(lg.Site, lg.Mesh.Placement(r).AllKeepers()) {
 		limit = 0 // They would offer every snapshot, and to nobody.
 	}
 	return machines.Offer(r, onlyHere, limit)

@@ -19,7 +19,7 @@ func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testi
 		inContact[site.Site] = true
 	}
 	needed := func() bool {
-		for next := s.a.Log.Leftovers(old, inContact); next != nil; next = s.a.Log.Leftovers(old, inContact) {
+		for next := s.a.Log.Leftovers(old, inContact, nil); next != nil; next = s.a.Log.Leftovers(old, inContact, nil) {
 			s.a.Log.Succeed(old, next, 2)
 		}
 		return machines.StillNeeded(old)
@@ -61,7 +61,7 @@ func TestOldMachinesDoNotCountOnASilentSite(t *testing.T) {
 		{map[string]bool{s.c.Site: true}, true, true},
 		{map[string]bool{s.b.Site: true}, false, true},
 	} {
-		for next := s.a.Log.Leftovers(old, step.inContact); next != nil; next = s.a.Log.Leftovers(old, step.inContact) {
+		for next := s.a.Log.Leftovers(old, step.inContact, nil); next != nil; next = s.a.Log.Leftovers(old, step.inContact, nil) {
 			s.a.Log.Succeed(old, next, 2)
 		}
 		if needed, offered := machines.StillNeeded(old), machines.Offers(old, self, id); needed != step.needed || offered != step.offered {

@@ -50,7 +50,7 @@ func TestTalliesTellApartWhatOldMachinesOffer(t *testing.T) {
 	catalogtest.Talk(a, b, c)
 	a.Log.Succeed(old.Disk, &machines.Succession{StandDown: &machines.Former{Site: a.Site, Nodes: []string{"old"}}}, 1)
 	a.Log.Open(old.Disk, [16]byte{1, 2, 3})
-	for next := a.Log.Leftovers(old.Disk, catalog.Counted{"b": true}); next != nil; next = a.Log.Leftovers(old.Disk, catalog.Counted{"b": true}) {
+	for next := a.Log.Leftovers(old.Disk, catalog.Counted{"b": true}, nil); next != nil; next = a.Log.Leftovers(old.Disk, catalog.Counted{"b": true}, nil) {
 		a.Log.Succeed(old.Disk, next, 2)
 	}
 	b.Hear(b.Disk, old)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -153,6 +154,45 @@ func TestWhatCouldNotBeComparedIsPendingUntilItIs(t *testing.T) {
 		s.cat.Listings.List(s.tx, good)
 		if s.settle(); s.verdict(bad).Pending() || !s.verdict(bad).Rewritten() {
 			t.Errorf("%s, and the verdict ends as %+v", name, s.verdict(bad))
+		}
+	}
+}
+
+func TestANewJobIsPendingUntilItIsComparedWithTheJobsBeforeIt(t *testing.T) {
+	for _, continues := range []bool{true, false} {
+		s := newSite(t).upgrade()
+		matched := func(path, patterns string) func(*record.Snapshot) {
+			return func(snapshot *record.Snapshot) {
+				snapshot.Paths, snapshot.MadeBy = [][]byte{[]byte(path)}, record.JobOf([]string{path})
+				snapshot.Annotations = map[string]string{record.NotePatterns: patterns}
+			}
+		}
+		later, files := matched("/d/renamed", "/d/*"), folder(noise, 9, 0, 20)
+		if !continues {
+			later, files = matched("/other", "/other"), tree{"/other/small": manifesttest.File("text")}
+		}
+		s.backup(folder(prose, 0, 0, 20), matched("/d/before", "/d/*"))
+		var ids []record.ID
+		for range 2 {
+			id := s.commit(files, later)
+			c := prepare(s.cat, s.tx, id)
+			for _, other := range c.otherJobs { // It is at another site.
+				other.previous[0].State = other.previous[0].WithListed(false)
+			}
+			verdict, _ := c.judge(t.Context(), trees{s.chunks, s.chunks})
+			s.cat.Listings.Judge(s.tx, c.conclude(verdict)...)
+			ids = append(ids, id)
+		}
+		for i, id := range ids {
+			if v := s.verdict(id); !v.Pending() || v.Flaws != 0 {
+				t.Errorf("continues: %t; without the earlier job, verdict %d is %+v", continues, i, v)
+			}
+		}
+		s.settle()
+		for i, id := range ids {
+			if v := s.verdict(id); v.Pending() || v.Rewritten() != continues || (len(v.Keeps) > 0) != continues {
+				t.Errorf("continues: %t; verdict %d ends as %+v", continues, i, v)
+			}
 		}
 	}
 }

@@ -169,7 +169,7 @@ func (f finder) addOtherJobs(e *catalog.Entry) {
 		if len(seen) == maxJobs {
 			return
 		}
-		if job := other.Snapshot.Job(); other.Listed() && !seen[job] && daysBetween(&other.Snapshot, f.now) < distantDays {
+		if job := other.Snapshot.Job(); !seen[job] && daysBetween(&other.Snapshot, f.now) < distantDays {
 			seen[job] = true
 			g := finder{&comparison{now: f.now, subject: f.subject, revises: f.revises, marksSuspects: f.marksSuspects}, f.cat, f.r}
 			g.add(other, 0)

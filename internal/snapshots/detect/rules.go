@@ -59,9 +59,9 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 	longest := slices.MaxFunc(c.previous, func(a, b *earlier) int { return cmp.Compare(a.Verdict.Backups, b.Verdict.Backups) })
 	v := c.after(longest, diffs[longest])
 
-	var keeps []*earlier
+	weighed, keeps := c.oldestFirst()
 	var restored *earlier
-	for _, e := range c.oldestFirst() {
+	for _, e := range weighed {
 		// After an ordinary backup, what was said of a kept snapshot still holds, and needs no diff.
 		stands := quiet && !e.was.Unread && (e.was.Flaws == record.Rewritten || e.was.Flaws == 0 && e.backups > few && e.backups < many)
 		if !stands && !e.was.ID.IsZero() && !c.shrunken(e) {
@@ -116,8 +116,14 @@ func (c *comparison) judgeFirst(ctx context.Context, t trees) (record.Verdict, e
 		return patterns != "" && other.previous[0].Snapshot.Annotations[record.NotePatterns] == patterns
 	})
 	for i, other := range c.otherJobs {
-		continues, err := t.continues(ctx, &other.previous[0].Snapshot, c.now)
-		if continues || i == lastMatch || c.now.Outlives(&other.previous[0].Snapshot) {
+		var continues bool
+		var err error
+		if other.previous[0].Listed() {
+			continues, err = t.continues(ctx, &other.previous[0].Snapshot, c.now)
+		}
+		if err != nil || !other.previous[0].Listed() { // A site that can read both will tell.
+			v = v.Merge(record.Verdict{Judged: true, Keeps: []record.Kept{{ID: other.previous[0].ID, Unread: true}}})
+		} else if continues || i == lastMatch || c.now.Outlives(&other.previous[0].Snapshot) {
 			var found record.Verdict
 			found, err = other.judge(ctx, t)
 			found.Compared, found.Follows = nil, 0 // Those are of the other job.
@@ -130,10 +136,19 @@ func (c *comparison) judgeFirst(ctx context.Context, t trees) (record.Verdict, e
 	return v, failed
 }
 
-func (c *comparison) oldestFirst() []*earlier {
+// oldestFirst returns the snapshots to weigh, and apart from them the unread ones of other jobs.
+// Only the verdict on the job's first snapshot can say whether the job continues those.
+func (c *comparison) oldestFirst() (weighed, undecided []*earlier) {
 	all := slices.Concat(c.kept, c.previous)
 	slices.SortStableFunc(all, func(a, b *earlier) int { return a.Snapshot.Compare(&b.Snapshot) })
-	return all
+	for _, e := range all {
+		if e.was.Unread && e.was.Flaws == 0 && e.Snapshot.Job() != c.now.Job() {
+			undecided = append(undecided, e)
+		} else {
+			weighed = append(weighed, e)
+		}
+	}
+	return weighed, undecided
 }
 
 // after returns a verdict without flaws, whose history is that of e and one more backup.

@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -95,13 +96,35 @@ func Rules(r kv.Reader) (rules []Rule) {
 	return rules
 }
 
-// RulePositions covers the records of the changes to rules that none has replaced, including the removals.
+// RulePositions covers the records of the changes to rules that none has replaced, including the removals, and all that their authors had Heard.
 func RulePositions(r kv.Reader) record.Vector {
 	positions := record.Vector{}
 	for _, changes := range settings.LastChanges(r, PlacementTopic) {
 		for _, c := range changes {
+			positions.Merge(c.Heard)
 			positions[c.At.Log] = max(positions[c.At.Log], c.At.Seq)
 		}
 	}
 	return positions
+}
+
+// HeardRules returns the Heard of a change to a rule that is made now. It is never empty.
+// With it, RulePositions go on covering the changes that this one replaces.
+func HeardRules(r kv.Reader) record.Vector {
+	heard, own := RulePositions(r), ledger.Now(r).Log
+	heard[own] = ledger.HeadOf(r, own).Seq
+	return heard
+}
+
+// ChangedSince reports whether one of the named rules has a change that is later than some RulePositions, or was made apart from them, and that
+// every member has acknowledged. Each member's earlier changes have then arrived, so those of the positions that have not are lost.
+func (mesh Mesh) ChangedSince(r kv.Reader, names []string, positions record.Vector) bool {
+	agreement := mesh.Agreement(r)
+	return slices.ContainsFunc(names, func(name string) bool {
+		return slices.ContainsFunc(settings.VersionsOf(r, PlacementTopic, name).All(), func(c settings.Change) bool {
+			unaware := slices.DeleteFunc(agreement.Lacking(c.At), func(site string) bool { return site == mesh.Site })
+			// Release 0.6 recorded no Heard, so the positions may be of a change that replaced this one.
+			return len(c.Heard) > 0 && positions[c.At.Log] < c.At.Seq && len(unaware) == 0
+		})
+	})
 }

@@ -14,10 +14,13 @@ type Change struct {
 	At record.Dot
 }
 
+// All returns the changes, including the removals.
+func (v Versions) All() []Change { return slices.Concat(v.Changes, v.removals) }
+
 // LastChanges returns, for each of a topic's settings, the changes that none has replaced, including the removals.
 func LastChanges(r kv.Reader, topic string) (all [][]Change) {
 	for _, versions := range everAssigned(r, topic) {
-		all = append(all, slices.Concat(versions.Changes, versions.removals))
+		all = append(all, versions.All())
 	}
 	return all
 }
