@@ -158,7 +158,7 @@ func complete(rule members.Rule, rules []members.Rule, all []string, sites []api
 	var earlier, defaults []string
 	for _, other := range rules {
 		if other.Name == rule.Name {
-			earlier = append(earlier, other.Sites[:other.Copies]...)
+			earlier = append(earlier, keepersOf(members.PlacementAmong(all...), other)...)
 		}
 		if other.Name == members.DefaultRule {
 			defaults = append(defaults, other.Sites...)

@@ -18,6 +18,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -50,6 +52,8 @@ type Config struct {
 	Client *rpc.Client
 	// CheckRot is gate.Gate.CheckRot.
 	CheckRot func(ctx context.Context, e, sound *catalog.Entry) error
+	// Health is that of the site's store.
+	Health *store.Health
 	// Trash is the site's trash period.
 	Trash time.Duration
 	// Settle returns once the site's disks alone would list all that this node shows.
@@ -84,7 +88,7 @@ func drop(c *catalog.Catalog) consensus.Command[catalog.Handover, int] {
 }
 
 // answer says which snapshots this site shows. The asker deletes its own on that word, so the
-// site must be able to read them, and must still list them after the loss of its flash.
+// site must be able to read them after the loss of a node, and must still list them after the loss of its flash.
 func (s *Service) answer(ctx context.Context, q *catalog.Question) (*[]record.ID, error) {
 	var shown []record.ID
 	for deadline := time.Now().Add(recordsTime); ; {
@@ -104,7 +108,37 @@ func (s *Service) answer(ctx context.Context, q *catalog.Question) (*[]record.ID
 	if !s.config.Gossip.Readable() {
 		return nil, rpc.Errorf(rpc.DisksAway, "site %s can't read all of its data", s.config.Catalog.Site)
 	}
+	shown, err := s.withSpares(ctx, shown)
+	if err != nil {
+		return nil, err
+	}
 	return &shown, s.config.Settle(ctx)
+}
+
+// withSpares returns those of some snapshots whose hosts' data has a spare on the nodes that answer now, as a commit would need.
+func (s *Service) withSpares(ctx context.Context, ids []record.ID) ([]record.ID, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	spared := func(nodes *roster.View) (spared []record.ID) {
+		s.config.Group.Look(func(r kv.Reader) {
+			lookup, byHost := s.config.Catalog.Snapshots.Lookups(r), map[string]bool{}
+			spared = slices.DeleteFunc(slices.Clone(ids), func(id record.ID) bool {
+				e, known := lookup(id)
+				host := e.Snapshot.Host
+				if _, judged := byHost[host]; !judged {
+					byHost[host] = s.config.Health.HaveSpares(r, nodes, host, nil)
+				}
+				return !known || !byHost[host]
+			})
+		})
+		return spared
+	}
+	nodes, err := s.config.Health.Witnesses(ctx, func(nodes *roster.View) bool { return len(spared(nodes)) == len(ids) })
+	if err != nil {
+		return nil, err
+	}
+	return spared(nodes), nil
 }
 
 // Run drops surplus copies whenever this node leads, until ctx ends.

@@ -173,3 +173,25 @@ func TestAHostsOnlyKeeperLooksForRotBeforeItAnswers(t *testing.T) {
 		stays(t, b, snap, "that has rotted at its only keeper")
 	})
 }
+
+func TestAKeeperAnswersOnlyForDataThatHasASpare(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Idle: []string{"repair"}})
+		a, b := sites[0], sites[1]
+		snap := save(a, "data")
+		b.AwaitListed(snap, 2)
+		p := a.Lead().Store.Table.Pack(a.Lead().Store.Table.Summary().Last)
+		for i, shard := range p.Shards[:2] {
+			holder := a.Nodes[slices.IndexFunc(a.Nodes, func(n *consensustest.Node) bool { return n.Group.Self().ID == shard.Node })]
+			storetest.Editor(t, a.Parts(holder).Store.Keeper.Shards, p, i)(holder.FS, storetest.Erase)
+		}
+		_, err := a.Lead().Repair.Scrub(t.Context())
+		meshtest.Must(t, err)
+		m.KeepAt("a")
+		stays(t, b, snap, "that has no spare at its only keeper")
+
+		a.Lead().Run(a.Lead().Repair.Run)
+		time.Sleep(time.Minute)
+		b.AwaitState(snap.ID, catalog.StateElsewhere)
+	})
+}

@@ -148,7 +148,8 @@ func Open(cfg Config) (*Parts, error) {
 		Clock: clock, Meter: p.Meter, Sealer: cfg.Credentials.Sealer(),
 	})
 	p.Surplus = surplus.New(surplus.Config{
-		Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Client: client, CheckRot: p.Gate.CheckRot, Trash: cfg.Trash, Settle: chunks.Copies.Settle, Log: log,
+		Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Client: client, CheckRot: p.Gate.CheckRot, Health: chunks.Health,
+		Trash: cfg.Trash, Settle: chunks.Copies.Settle, Log: log,
 	})
 	p.Across = across.New(across.Config{Group: group, Catalog: cat, Buckets: p.Buckets, Gossip: p.Gossip, Trash: cfg.Trash, Mux: mux, Log: log})
 	return p, nil

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
@@ -51,14 +53,16 @@ func (sn *Snapshots) Fetched(r kv.Reader) bool {
 	return true
 }
 
-// mayReturn reports whether a lost snapshot may become whole at another site: the
-// rest of it may only be away there, or two sites may mend it from what each has left.
+// mayReturn reports whether the rest of a lost snapshot may only be away at some site. Two sites that have given
+// it up may still mend it from what each has left. It stays pending for that, but nothing says when they have failed.
 func mayReturn(r kv.Reader, e *Entry) bool {
-	if len(e.Damaged) != 1 {
-		return len(e.Damaged) > 1
+	if len(e.Damaged) > 1 && kv.Format(r) < 7 {
+		return true
 	}
-	forGood, _ := r.Get(damageKey(e.ID, e.Damaged[0]))
-	return len(forGood) == 0
+	return slices.ContainsFunc(e.Damaged, func(site string) bool {
+		forGood, _ := r.Get(damageKey(e.ID, site))
+		return len(forGood) == 0
+	})
 }
 
 // lacksLittle reports whether the snapshots that came since the last extension are small beside those that the site has.

@@ -326,3 +326,50 @@ func TestASiteThatIsNoKeeperDoesNotWaitForAFullOne(t *testing.T) {
 		t.Error("site c waits for a keeper that waits for room")
 	}
 }
+
+func TestASiteOutsideAFenceDoesNotWaitForWhatItHasLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		lose func(s *story)
+		want catalog.State
+	}{
+		"with the site's state": {func(s *story) { s.rollBack(s.c, 0) }, catalog.StateElsewhere},
+		"in part, so that the rest may be all there is": {func(s *story) {
+			s.apply(s.c, func(tx kv.Tx) { s.c.Listings.GiveUp(tx, s.id) })
+		}, catalog.StatePending},
+		"from the trash": {func(s *story) {
+			s.forget(s.a, s.id)
+			s.talk(s.sites...)
+			s.apply(s.c, func(tx kv.Tx) { s.c.Listings.GiveUp(tx, s.id) })
+		}, catalog.StateExpiredElsewhere},
+		"from the trash, while its disks may return": {func(s *story) {
+			s.forget(s.a, s.id)
+			s.talk(s.sites...)
+			s.apply(s.c, func(tx kv.Tx) { s.c.Listings.Withdraw(tx, s.id) })
+		}, catalog.StateRefetched},
+	} {
+		s := newStory(0, manualHost)
+		s.setRule(s.a, ruleFor(manualHost, 2, "ab", "ab"))
+		s.settle(s.tidy, s.sites...)
+		c.lose(s)
+		s.settle(s.tidy, s.sites...)
+		if got := s.state(s.c, s.id); got != c.want {
+			t.Errorf("lost %s, the snapshot's state is %d, and not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestARebuildDoesNotWaitForASnapshotThatEveryHolderHasGivenUp(t *testing.T) {
+	s := newStory(0, manualHost)
+	s.apply(s.a, func(tx kv.Tx) { s.a.Listings.GiveUp(tx, s.id) })
+	s.apply(s.b, func(tx kv.Tx) { s.b.Listings.Withdraw(tx, s.id) })
+	s.rollBack(s.c, 0)
+	s.settle(s.tidy, s.sites...)
+	if stage := rebuild.StatusOf(s.c.Mesh, s.c.disk).Stage; stage != rebuild.Fetching {
+		t.Fatalf("while site b awaits the rest, site c is at stage %d", stage)
+	}
+	s.apply(s.b, func(tx kv.Tx) { s.b.Listings.StopAwaiting(tx, s.id) })
+	s.settle(s.tidy, s.sites...)
+	if stage := rebuild.StatusOf(s.c.Mesh, s.c.disk).Stage; stage != rebuild.Whole || s.state(s.c, s.id) != catalog.StatePending {
+		t.Errorf("site c is at stage %d, and the snapshot's state is %d", stage, s.state(s.c, s.id))
+	}
+}

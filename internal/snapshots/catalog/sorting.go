@@ -14,6 +14,7 @@ import (
 // fetched, nor a root for collection. Each write of a snapshot sorts it, and after a change of the rules or the members Tidy sorts them all.
 //
 // A copy that the site has lost, rather than dropped, stays pending. Its remains may be all there is, until the keepers have answered for it.
+// Outside the host's fence it can't be fetched again, so there it stays pending only for the sake of those remains.
 
 // elsewhereBit is set in the PendingSeq of a snapshot that is elsewhere. So those follow the pending ones in table.PendingIndex.
 const elsewhereBit = 1 << 63
@@ -116,6 +117,8 @@ func (u *update) sort(s *stored) {
 		s.setElsewhere(false)
 	case own.Site == "", !u.obeys(ruleKeepLostCopy), s.expired() && !u.log.snapshots.KeepsRemains(u.tx, s.id):
 		s.setElsewhere(true)
+	case kv.Format(u.tx) >= 7 && !u.shares.of(s.snapshot.Host).Allows(u.Site) && u.needsNoRemains(s): // No site would send it.
+		s.setElsewhere(true)
 	}
 	switch {
 	case s.Listed || s.expired() || s.skipped():
@@ -128,6 +131,16 @@ func (u *update) sort(s *stored) {
 		u.PendingSeq++
 		s.PendingSeq = u.PendingSeq
 	}
+}
+
+// needsNoRemains reports whether the site has nothing left of a lost copy, or only part of trash that it has given up and a member lists.
+func (u *update) needsNoRemains(s *stored) bool {
+	sn := u.log.snapshots
+	if !sn.KeepsRemains(u.tx, s.id) {
+		return true
+	}
+	sites, _ := u.viewer(u.tx).holders(s)
+	return s.expired() && !sn.AwaitsRest(u.tx, s.id) && len(sites) > 0
 }
 
 // notePlacement starts the sorting again if the rules or the members have changed. A record that

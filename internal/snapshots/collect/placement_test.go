@@ -1,9 +1,13 @@
 package collect
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -34,4 +38,26 @@ func testASiteStoresOnlyItsShare(t *testing.T) {
 	everywhere(sites, neverHad)
 	b.gcUntil("the trash is freed", waitsForNoOne)
 	b.expectOnly(dropped, neverHad, recent)
+}
+
+func TestASiteCollectsBesideADamagedCopyFromOutsideAFence(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := start(t, options{sites: 2})
+		a, b := sites[0], sites[1]
+		garbage := fresh(5)
+		fenced, other := everywhere(sites, a.backup(fresh(5))), everywhere(sites, a.backupOf("other", garbage))
+		inside := []string{a.Catalog.Site, "retired"} // With too few keepers, site b drops nothing.
+		rule := members.Rule{Name: "hr", Hosts: []string{fenced.Host}, Sites: inside, Only: inside, Copies: 2, Recent: 1}
+		meshtest.Must(t, a.Lead().Gossip.Assign(t.Context(), rule.Assignment()))
+		b.Eventually("the rule", func() (ruled bool) {
+			b.View(func(r kv.Reader) { ruled = catalog.Ruled(r) })
+			return ruled
+		})
+		b.lose(fenced.Root)
+		b.forget(other)
+		got := b.gcUntil("the trash is freed", waitsForNoOne)
+		if left := b.stored(garbage); left > 0 || len(got.Blocked) > 0 || !strings.Contains(got.Problem, "fence") {
+			t.Errorf("%d chunks of garbage are left: %+v", left, got)
+		}
+	})
 }

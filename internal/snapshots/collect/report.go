@@ -171,7 +171,7 @@ func (u *run) describe(held []api.Holdback) api.Collection {
 		report.Problem = cmp.Or(report.Problem, smallDisks)
 	}
 	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 && !u.keepsAll {
-		report.Problem = fmt.Sprintf("the older data that snapshot %s may need can't be freed until its manifest is here (%d are missing); %s", ids[0].Short(), len(ids), lostRemedy)
+		report.Problem = fmt.Sprintf("the older data that snapshot %s may need can't be freed until its manifest is here (%d are missing); %s", ids[0].Short(), len(ids), u.remedyFor(ids[0]))
 	}
 	u.explain(&report, u.InContact)
 	return report
@@ -180,6 +180,17 @@ func (u *run) describe(held []api.Holdback) api.Collection {
 const smallDisks = "some garbage has to wait, since the disks have no room for the shards that are still in the data folders; add a disk"
 
 const lostRemedy = "it is damaged and no site has it whole: back up its files again, or forget it once any lock has ended"
+
+// remedyFor says what ends a snapshot's shield.
+func (m *marker) remedyFor(id record.ID) (remedy string) {
+	m.Group.Look(func(r kv.Reader) {
+		remedy = lostRemedy
+		if e, _ := m.Catalog.Snapshots.Lookup(r, id); !e.Lost() && fencedOut(r, m.Catalog.Site, e) {
+			remedy = "this site's copy is damaged and outside its host's fence, so it goes once enough keepers have the snapshot; see `meshvault placement list`"
+		}
+	})
+	return remedy
+}
 
 // holdingBack returns the sites that the trash waits for.
 func holdingBack(report *api.Collection) (sites []string) {
