@@ -8,4 +8,6 @@
 
 **Fix.** From format 7 on it is elsewhere, once the site has given it up and a member lists it. While the site's disks may return, or no member lists it, the remains stay.
 
-**Test.** `TestASiteOutsideAFenceDoesNotWaitForWhatItHasLost`.
+The first attempt changed only the catalog, and the script stayed wrong: a site gave up only snapshots that no site lists. It now also gives up those outside their fence.
+
+**Tests.** `TestASiteOutsideAFenceDoesNotWaitForWhatItHasLost`, and `test/fixed/run mesh/lost-trash-outside`.

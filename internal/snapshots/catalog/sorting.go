@@ -103,6 +103,11 @@ func (v *viewer) keeps(host string) bool { return v.allShares().keeps(v.Site, ho
 // Keeps reports whether this site keeps a host's snapshots.
 func (sn *Snapshots) Keeps(r kv.Reader, host string) bool { return sn.viewer(r).keeps(host) }
 
+// FencedOut reports whether this site is outside a host's fence, so that no other site sends it the host's data.
+func (sn *Snapshots) FencedOut(r kv.Reader, host string) bool {
+	return !sn.viewer(r).allShares().of(host).Allows(sn.Site)
+}
+
 // Keeping returns a test of whether a site keeps a host. It is for one goroutine, and does not read r again.
 func (sn *Snapshots) Keeping(r kv.Reader, site string) func(host string) bool {
 	placed := readShares(r, Ruled(r))

@@ -155,7 +155,7 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry, deadline t
 		lookup := u.Catalog.Snapshots.Lookups(r)
 		for _, root := range c.roots {
 			e, known := lookup(root.ID)
-			shielded := (e.Lost() || fencedOut(r, u.Catalog.Site, e)) && e.Seq <= u.marked // by the mark, if it had to be
+			shielded := (e.Lost() || u.Catalog.Snapshots.FencedOut(r, e.Snapshot.Host)) && e.Seq <= u.marked // by the mark, if it had to be
 			if broken[root.Tree] && known && !e.Listed() && (needsManifest(r, e) && !shielded || u.awaitsRemains(e)) {
 				u.block(e)
 			} else {

@@ -185,7 +185,7 @@ const lostRemedy = "it is damaged and no site has it whole: back up its files ag
 func (m *marker) remedyFor(id record.ID) (remedy string) {
 	m.Group.Look(func(r kv.Reader) {
 		remedy = lostRemedy
-		if e, _ := m.Catalog.Snapshots.Lookup(r, id); !e.Lost() && fencedOut(r, m.Catalog.Site, e) {
+		if e, _ := m.Catalog.Snapshots.Lookup(r, id); !e.Lost() && m.Catalog.Snapshots.FencedOut(r, e.Snapshot.Host) {
 			remedy = "this site's copy is damaged and outside its host's fence, so it goes once enough keepers have the snapshot; see `meshvault placement list`"
 		}
 	})

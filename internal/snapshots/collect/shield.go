@@ -11,7 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
 )
 
@@ -22,17 +21,12 @@ import (
 // shield reports whether collection can go on beside a snapshot that lacks part of its manifest.
 func (m *marker) shield(r kv.Reader, e catalog.Entry) bool {
 	host := packtable.HostOf(e.Snapshot.Host)
-	cannotCome := e.Lost() && verify.WasDamaged(r, e.ID) || fencedOut(r, m.Catalog.Site, e)
+	cannotCome := e.Lost() && verify.WasDamaged(r, e.ID) || m.Catalog.Snapshots.FencedOut(r, e.Snapshot.Host)
 	ok := cannotCome && !mayBeSeeded(r, e) && (kv.Format(r) >= 5 || packtable.Traceable(r, host)) && !m.remainsReturn(r)
 	if ok {
 		m.shielded[e.ID] = host
 	}
 	return ok
-}
-
-// fencedOut reports whether a site is outside the fence of a snapshot's host, so that no other site sends it the manifest.
-func fencedOut(r kv.Reader, site string, e catalog.Entry) bool {
-	return catalog.Ruled(r) && !members.RecordedPlacement(r).Of(e.Snapshot.Host).Allows(site)
 }
 
 // shieldUnsealed is shield for a lost list of Config.Unsealed. A write that awaits its seal was confirmed, and

@@ -23,13 +23,14 @@ func stopAwaiting(cat *catalog.Catalog) consensus.Command[[]record.ID, rpc.Empty
 	})
 }
 
-// reportFinalLosses tells the other sites to stop waiting for the snapshots that no site lists,
+// reportFinalLosses tells the other sites to stop waiting for the snapshots that no site lists or may send here,
 // and that are still broken although all of this site's nodes and disks are present.
 func (v *Verifier) reportFinalLosses(ctx context.Context) error {
 	var roots []treewalk.Root
 	v.Group.Look(func(r kv.Reader) {
 		for _, l := range losses(r) {
-			if e, known := v.Catalog.Snapshots.Lookup(r, l.ID); known && e.Lost() && v.Catalog.Snapshots.AwaitsRest(r, l.ID) {
+			e, known := v.Catalog.Snapshots.Lookup(r, l.ID)
+			if known && (e.Lost() || v.Catalog.Snapshots.FencedOut(r, e.Snapshot.Host)) && v.Catalog.Snapshots.AwaitsRest(r, l.ID) {
 				roots = append(roots, treewalk.Root{ID: e.ID, Tree: e.Snapshot.Root})
 			}
 		}
