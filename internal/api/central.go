@@ -86,8 +86,20 @@ func (r *Recipe) HideNames() {
 	r.Paths, r.Exclude, r.MapPaths, r.StdinFilename = hidden(r.Paths), hidden(r.Exclude), hidden(r.MapPaths), ""
 }
 
-// Check refuses a job that no agent would run. The command, the site and the agent each call it.
+// Check refuses a job that an operator may not set.
 func (j *CentralJob) Check() error {
+	size := 0
+	for _, word := range j.words() {
+		size += len(word)
+	}
+	if size > MaxJobBytes {
+		return fmt.Errorf("the job's paths and patterns take %d bytes, and the limit is %d", size, MaxJobBytes)
+	}
+	return j.CheckRunnable()
+}
+
+// CheckRunnable refuses a job that no agent would run. An agent takes a longer one than Check does, since it may be several versions in one.
+func (j *CentralJob) CheckRunnable() error {
 	if len(j.Hosts) == 0 {
 		return errors.New("a job needs a pattern of hosts, such as 'web-*'")
 	}
@@ -114,22 +126,22 @@ var (
 	mapping  = regexp.MustCompile(`=(/|[A-Za-z]:[/\\])`)
 )
 
+func (r *Recipe) words() []string {
+	return slices.Concat(r.Paths, r.Exclude, r.MapPaths, []string{cmp.Or(r.Libvirt, "-"), cmp.Or(r.StdinFilename, "-")})
+}
+
 func (r *Recipe) check() error {
 	for _, hook := range []string{r.Before, r.After, r.FromHook} {
 		if hook != "" && !hookName.MatchString(hook) {
 			return fmt.Errorf("%.100q is not a hook: give only the name of a program in the agent's folder of hooks, with no path and no arguments", hook)
 		}
 	}
-	size := 0
-	for _, word := range slices.Concat(r.Paths, r.Exclude, r.MapPaths, []string{cmp.Or(r.Libvirt, "-"), cmp.Or(r.StdinFilename, "-")}) {
+	for _, word := range r.words() {
 		if word == "" || !utf8.ValidString(word) || strings.ContainsAny(word, "\x00\n\r") {
 			return fmt.Errorf("%.300q is empty, or not one line of UTF-8 text; is a variable not set?", word)
 		}
-		size += len(word)
 	}
 	switch {
-	case size > MaxJobBytes:
-		return fmt.Errorf("the job's paths and patterns take %d bytes, and the limit is %d", size, MaxJobBytes)
 	case r.FromHook == "" && len(r.Paths) == 0 && r.Libvirt == "":
 		return errors.New("the job has nothing to save: give it --path, --from-hook or --libvirt")
 	case r.FromHook != "" && len(r.Paths)+len(r.Exclude)+len(r.MapPaths)+len(r.Libvirt) > 0:

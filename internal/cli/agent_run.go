@@ -122,7 +122,7 @@ func (j *backupJob) follow(central *api.CentralJob, hooks string) error {
 	}
 	j.Before, j.After, j.Args = find(central.Before), find(central.After), find(central.FromHook)
 	if central.FromHook != "" {
-		j.fromCommand, j.streamName = true, central.StdinFilename
+		j.fromCommand, j.fromHook, j.streamName = true, true, central.StdinFilename
 	}
 	return errors.Join(append(missing, os.Setenv("MESHVAULT_JOB", central.Name))...)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/failover"
+	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -77,6 +78,9 @@ func (a *app) backup(ctx context.Context, job *backupJob, args []string) (*saved
 	}
 	options.Fence = failover.RecallFence(a.loaded, options.Host)
 	options.Recipe, options.Config, options.Patterns = job.recipeOfSuccess(), job.configNote(), job.patternsNote()
+	if flags.central {
+		options.Wildcards = filter.Wildcards(job.Paths)
+	}
 	var firstOmitted atomic.Pointer[backup.Event]
 	options.Notify = func(e backup.Event) {
 		if e.Kind == backup.Omitted {

@@ -28,6 +28,8 @@ type sourceFlags struct {
 	storing                sourcelist.Options
 	fromStdin, fromCommand bool
 	streamName, commandDir string
+	// fromHook says that the command is a central job's.
+	fromHook bool
 	// transcript, if set, keeps the standard error of the job's commands.
 	transcript *jobs.Transcript
 }
@@ -82,7 +84,7 @@ func (f *sourceFlags) stream(a *app, args []string) ([]backup.Source, error) {
 		return nil, errors.New("--stdin-from-command needs a command: put it last, after --")
 	default:
 		source.Stream = func(ctx context.Context) (io.ReadCloser, error) {
-			return backup.Command(ctx, f.commandDir, args, f.transcript.Or(a.stderr))
+			return backup.Command(ctx, f.commandDir, args, f.transcript.Or(a.stderr), f.fromHook)
 		}
 	}
 	return []backup.Source{source}, nil

@@ -120,6 +120,12 @@ func TestTheHookForPostgreSQL(t *testing.T) {
 	dump := harness.Exits(t, 0, site, nil, "dump", w.runJob(0, site, "db", "db")[0].Snapshot, "/all.sql").Stdout
 	w.check(os.WriteFile(filepath.Join(dir, "all.sql"), dump, 0o644))
 	w.contains(postgres(`pg_ctl -s -m immediate stop; rm -r data; `+create+`psql -q -f all.sql >/dev/null 2>&1; psql -At shop -c 'select sum(n) from t'`), "500500")
+
+	postgres(`createdb ledger; psql -q postgres -c 'alter database ledger allow_connections false'`)
+	run := w.runJob(0, site, "db", "db")[0]
+	w.contains(run.State+": "+run.Message, "partial: ", "the hook left something out")
+	w.contains(host.read("log"), `the database "ledger" takes no connections`)
+	w.contains(string(harness.Exits(t, 0, site, nil, "dump", run.Snapshot, "/all.sql").Stdout), "CREATE DATABASE shop")
 }
 
 func TestJobsAndRunsInABrowser(t *testing.T) {
@@ -184,6 +190,31 @@ func TestNoDiskOrLogOfANodeShowsAJobsPatternsOrItsFailure(t *testing.T) {
 			if places := harness.SearchFiles(site, marker); len(places) > 0 {
 				t.Errorf("%s is in %s", marker, places)
 			}
+		}
+	}
+}
+
+func TestTheHookForPostgreSQLNamesOtherClusters(t *testing.T) {
+	t.Parallel()
+	stubs := t.TempDir()
+	for name, script := range map[string]string{
+		"id":            "echo 1000",
+		"pg_dumpall":    "echo rows",
+		"psql":          `case "$*" in *"show port") echo 5432; esac`,
+		"pg_lsclusters": `printf '%s\n' '15 main 5432 online postgres' '15 shop 5433 online postgres' '13 old 5432 down postgres'`,
+	} {
+		harness.Check(t, os.WriteFile(filepath.Join(stubs, name), []byte("#!/bin/sh\n"+script+"\n"), 0o700))
+	}
+	const others = "the cluster 13/old needs a hook of its own\nthe cluster 15/shop needs a hook of its own\n"
+	for env, want := range map[string]string{
+		"MESHVAULT_LEFT_OUT_FD=1":             "rows\n" + others,
+		"MESHVAULT_LEFT_OUT_FD=1 PGPORT=5433": "rows\n",
+		"":                                    "rows\nthe dump is not complete: " + others,
+	} {
+		cmd := exec.CommandContext(t.Context(), "../../packaging/hooks/postgresql-dump")
+		cmd.Env = append(strings.Fields(env), "PATH="+stubs+":/usr/bin:/bin")
+		if out, err := cmd.CombinedOutput(); string(out) != want || (err != nil) != (env == "") {
+			t.Errorf("with %q the hook says %q: %v", env, out, err)
 		}
 	}
 }

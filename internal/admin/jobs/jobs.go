@@ -195,9 +195,6 @@ func merge(a, b api.CentralJob) api.CentralJob {
 	if len(both.Exclude) > 0 {
 		both.Exclude = append(both.Exclude, slices.DeleteFunc(union(a.Exclude, b.Exclude), func(p string) bool { return !takesBack(p) })...)
 	}
-	if both.Check() != nil { // Together they are too long.
-		return a
-	}
 	return both
 }
 

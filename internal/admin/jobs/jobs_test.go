@@ -3,6 +3,7 @@ package jobs_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -140,5 +141,20 @@ func TestALateRequestUndoesNothing(t *testing.T) {
 	_ = a.try(jobs.Set, files("/etc"), first)
 	if book := jobs.Load(a.Catalog, a.tx); book.Job("web-1", "files").Paths[0] != "/srv" || book.Revision("files") != revision {
 		t.Errorf("a repeated request has left %+v", book.All())
+	}
+}
+
+func TestAnAgentTakesBothOfTwoLongVersions(t *testing.T) {
+	a, b := twoSites(t)
+	long := strings.Repeat("x", api.MaxJobBytes*3/4)
+	a.edit(jobs.Set, files("/a/"+long))
+	b.edit(jobs.Set, files("/b/"+long))
+	meet(a, b)
+	sent, _ := jobs.Load(a.Catalog, a.tx).News("web-1", nil)
+	if job := kv.Decode[api.CentralJob](sent[0].Encoded); job.CheckRunnable() != nil || len(job.Paths) != 2 {
+		t.Errorf("the agent gets %d paths: %v", len(job.Paths), job.CheckRunnable())
+	}
+	if err := a.try(jobs.Set, files("/a/"+long, "/b/"+long), settings.Try{Key: record.NewKey()}); rpc.CodeOf(err) != rpc.Invalid {
+		t.Errorf("an operator has passed the limit: %v", err)
 	}
 }

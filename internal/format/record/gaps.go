@@ -19,12 +19,14 @@ const (
 	GapMount      Gap = "mount"
 	GapHook       Gap = "hook"
 	GapDisk       Gap = "disk"
+	GapLink       Gap = "link"
 )
 
 var gapWords = map[Gap]string{ //nolint:gosec // These are messages.
 	GapCredential: "a file quotes a credential",
 	GapMount:      "a mapped copy lacks a mounted disk",
 	GapHook:       "the hook left something out",
+	GapLink:       "a path is a symlink, and lacks a final slash",
 	GapDisk:       "a disk that a wildcard used to find is not mounted",
 }
 

@@ -68,7 +68,7 @@ func Parse(sent api.AgentJob) (*api.CentralJob, error) {
 	} else if job.Name != sent.Name {
 		return nil, fmt.Errorf("it is called both %.80q and %.80q", job.Name, sent.Name)
 	}
-	return job, job.Check()
+	return job, job.CheckRunnable()
 }
 
 // Claim makes an agent's folder, and until release keeps other agents from it and from the host's profile.

@@ -172,7 +172,7 @@ func TestStream(t *testing.T) {
 	dump := noise(1, 5<<20)
 	command := func(name, script string) {
 		h.options.Sources = []backup.Source{{As: h.path(name), Stream: func(ctx context.Context) (io.ReadCloser, error) {
-			return backup.Command(ctx, "", []string{"sh", "-c", script, h.path("data")}, io.Discard)
+			return backup.Command(ctx, "", []string{"sh", "-c", script, h.path("data")}, io.Discard, false)
 		}}}
 	}
 	h.write("data", dump)
@@ -206,7 +206,7 @@ func TestAnInterruptedCommandCleansUpBeforeItsStreamIsClosed(t *testing.T) {
 			h := newHost(t)
 			ctx, interrupt := context.WithCancel(t.Context())
 			defer interrupt()
-			stream, err := backup.Command(ctx, "", []string{"sh", "-c", script, h.path("ended")}, nil)
+			stream, err := backup.Command(ctx, "", []string{"sh", "-c", script, h.path("ended")}, nil, false)
 			h.must(err)
 			_, err = stream.Read(make([]byte, 1))
 			h.must(err)

@@ -248,5 +248,6 @@ func (t *task) saveStream(at *target) {
 	if err := errors.Join(err, stream.Close(), t.finishContent(c, at)); err != nil {
 		t.fail(fmt.Errorf("nothing was saved: %w", err))
 	}
+	t.reportLeftOut(at)
 	t.finish(at, nil)
 }

@@ -17,3 +17,11 @@ func (b *Backup) job() record.Job {
 	}
 	return record.JobOf(b.sources.paths)
 }
+
+// cacheKey names the job's state in the cache. A central job has one whatever its paths, so that it builds on its last snapshot.
+func (b *Backup) cacheKey() []string {
+	if b.Central {
+		return nil
+	}
+	return b.sources.paths
+}

@@ -25,6 +25,8 @@ type Options struct {
 	// Central says that an operator has chosen the sources, and not the host's owner. The snapshot then belongs
 	// to the record.CentralJob of its dataset, and has nothing that may hold a credential of a mesh.
 	Central bool
+	// Wildcards are the patterns, absolute and without braces, that have found some of a central job's Sources.
+	Wildcards []string
 	// Version is that of the program, for the list of hosts.
 	Version string
 	// Recipe becomes the snapshot's.
@@ -88,6 +90,11 @@ type Source struct {
 	Stream func(context.Context) (io.ReadCloser, error)
 	// Disk, if set, has the bytes of the file As, which is its Path.
 	Disk *image.Disk
+
+	// unmounted means that it is missing, since its disk is.
+	unmounted bool
+	// byOperator means that a central job names it without a wildcard.
+	byOperator bool
 }
 
 // Exclusions say what to leave out. Nothing else ever is.

@@ -44,6 +44,9 @@ func (t *task) savePlace(at *target) {
 			t.saveWhole(at)
 			return
 		}
+		if source.unmounted {
+			err = errUnmounted
+		}
 		t.finish(at, err)
 	}
 	if leads {

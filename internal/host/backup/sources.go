@@ -17,6 +17,7 @@ import (
 // sourceTree arranges the sources by their paths in the snapshot.
 type sourceTree struct {
 	root *place
+	all  []Source
 	// paths are those of the sources in the snapshot, sorted.
 	paths   []string
 	streams bool
@@ -98,7 +99,7 @@ func arrange(sources []Source) (*sourceTree, error) {
 	if len(sources) == 0 {
 		return nil, errors.New("nothing to back up: name at least one path")
 	}
-	t := &sourceTree{root: &place{}, named: map[string]bool{}}
+	t := &sourceTree{root: &place{}, all: sources, named: map[string]bool{}}
 	for i := range sources {
 		s := &sources[i]
 		names := filter.Components(cmp.Or(s.As, s.Path))

@@ -104,6 +104,9 @@ func (b *Backup) openStream(ctx context.Context, source *Source) (io.ReadCloser,
 	}
 	b.consumed.Store(true)
 	stream, err := source.Stream(ctx)
+	if command, ok := stream.(*output); ok {
+		b.commands.Store(source.As, command)
+	}
 	if err != nil || b.DryRun {
 		return stream, err
 	}

@@ -13,19 +13,32 @@ import (
 
 // Command starts a command in dir, or here if that is empty, and returns its output as the stream of a Source.
 // Closing it waits for the command, and fails if the command did.
-func Command(ctx context.Context, dir string, args []string, stderr io.Writer) (io.ReadCloser, error) {
+// A hook, unlike another command, can also say what its output lacks, which makes the snapshot partial.
+func Command(ctx context.Context, dir string, args []string, stderr io.Writer, isHook bool) (_ io.ReadCloser, err error) {
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Dir, cmd.Stderr, cmd.WaitDelay = dir, stderr, 5*time.Second
+	o := &output{name: args[0], listen: func() []string { return nil }}
+	if isHook {
+		if o.listen, err = listenForLeftOut(cmd); err != nil {
+			return nil, err
+		}
+	}
+	defer func() {
+		if err != nil {
+			o.listen()
+		}
+	}()
 	out, err := cmd.StdoutPipe()
 	if err != nil {
 		return nil, err
 	}
-	wait, err := script.Start(ctx, cmd)
+	o.wait, err = script.Start(ctx, cmd)
 	if err != nil {
 		return nil, err
 	}
 	// Ending the command is not enough: a process that has left its group may keep the pipe open.
-	return &output{Reader: out, name: args[0], wait: wait, unwatch: context.AfterFunc(ctx, func() { _ = out.Close() })}, nil
+	o.Reader, o.unwatch = out, context.AfterFunc(ctx, func() { _ = out.Close() })
+	return o, nil
 }
 
 type output struct {
@@ -33,11 +46,16 @@ type output struct {
 	name    string
 	wait    func() error
 	unwatch func() bool
+	listen  func() []string
+	// leftOut is set by Close.
+	leftOut []string
 }
 
 func (o *output) Close() error {
 	defer o.unwatch()
-	if err := o.wait(); err != nil {
+	err := o.wait()
+	o.leftOut = o.listen()
+	if err != nil {
 		return fmt.Errorf("the command %s failed: %w", o.name, err)
 	}
 	return nil

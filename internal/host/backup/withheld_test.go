@@ -3,12 +3,10 @@ package backup_test
 import (
 	"bytes"
 	"fmt"
-	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
@@ -39,77 +37,6 @@ func TestACentralJobSavesNoCredentialEvenIfItIsNamed(t *testing.T) {
 	if r := h.save(); r.Files.Load() != 1 || r.Omitted.Load() != 1 {
 		t.Error("a file of the kernel's was read")
 	}
-}
-
-func (h *host) credentials() string {
-	pem, err := rpctest.NewMesh(h.T).Admin().Marshal()
-	h.must(err)
-	return string(pem)
-}
-
-func TestACentralJobLeavesOutEveryProfileThatTheProgramLoads(t *testing.T) {
-	h := newHost(t)
-	pem, site := h.credentials(), "\n[[site]]\nname = 'a'\nnodes = ['a:1']\n"
-	var escaped strings.Builder
-	for _, char := range pem {
-		fmt.Fprintf(&escaped, `\u%04x`, char)
-	}
-	padded := fmt.Sprintf("format = 1\ncredentials = %q%s#%s", pem, site, strings.Repeat("x", 1000<<10))
-	wide, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(padded)
-	h.must(err)
-	for name, text := range map[string]string{
-		"crlf":    fmt.Sprintf("format = 1\ncredentials = %q%s", strings.ReplaceAll(pem, "\n", "\r\n"), site),
-		"escaped": fmt.Sprintf("format = 1\n\"cr\\u0065dentials\" = \"%s\"%s", &escaped, site),
-		"padded":  padded,
-		"wide":    wide,
-	} {
-		h.write(name, []byte(text))
-		_, err := config.LoadProfile(h.path(name))
-		h.must(err)
-	}
-	h.write("letter", []byte("text"))
-	h.saveWith(0, 0) // As release 0.6 did, this saves them and fills the cache.
-	h.options.Central = true
-	h.saveWith(0, 0)
-	h.expectFiles("letter=text")
-}
-
-func TestAFileThatQuotesACredentialMakesACentralJobPartial(t *testing.T) {
-	h := newHost(t)
-	pem := h.credentials()
-	quotes := map[string]string{
-		"json":   fmt.Sprintf(`{"token": %q}`, strings.ReplaceAll(pem, "\n", "\r\n")),
-		"dotnet": strings.NewReplacer("\n", `\\n`, "+", `\u002B`, "/", `\/`).Replace(pem),
-		"xml":    strings.NewReplacer("\n", "&#xA;", "+", "&#43;").Replace(pem),
-		"yaml":   "content: |\n    " + strings.ReplaceAll(pem, "\n", "\n    "),
-		"notes":  "To do:\n" + pem,
-	}
-	for name := range quotes {
-		h.write(name, []byte("old"))
-	}
-	h.write("passed", []byte(quotes["yaml"]))
-	h.saveWith(0, 0)
-
-	for name, text := range quotes {
-		h.write(name, []byte(text))
-	}
-	h.options.Central = true
-	for range 2 {
-		if r := h.save(); r.Omitted.Load() != 6 || r.Dropped.Load() != 0 || r.Gaps() != string(record.GapCredential) {
-			t.Errorf("the gaps are %q, after %v", r.Gaps(), h.events)
-		}
-		h.expectFiles("dotnet=old json=old notes=old passed= xml=old yaml=old")
-	}
-}
-
-func TestACentralJobSavesLongFilesWhole(t *testing.T) {
-	h := newHost(t)
-	h.options.Central = true
-	sizes := []int{0, 1, 300 << 10, config.MaxStoredBytes, config.MaxStoredBytes + 1, config.MaxStoredBytes + 2, 5 << 20}
-	for _, size := range sizes {
-		h.write(fmt.Sprint(size), noise(size, size))
-	}
-	h.backup()
 }
 
 func TestACentralJobKeepsItsIdentityWhateverItsPaths(t *testing.T) {

@@ -127,6 +127,19 @@ func Glob(file, text string) ([]string, error) {
 	return append(paths, missing...), err
 }
 
+// Wildcards returns the patterns with a wildcard that Glob matches for some absolute paths. It passes over what Glob refuses.
+func Wildcards(texts []string) (patterns []string) {
+	for _, text := range texts {
+		choices, _ := glob.Expand(text)
+		for _, choice := range choices {
+			if pattern, err := expandPattern(choice); err == nil && glob.HasMeta(pattern) {
+				patterns = append(patterns, pattern)
+			}
+		}
+	}
+	return patterns
+}
+
 // globChoice returns what a text without braces matches, and the path that it is without wildcards.
 func globChoice(file, text string) (found []string, plain string, err error) {
 	pattern, err := expandPattern(text)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"os"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -108,4 +109,19 @@ func fieldsAfter(name, prefix string) []string {
 		}
 	}
 	return nil
+}
+
+// withoutData are the types of file system that hold nothing of their own which outlasts a restart.
+var withoutData = strings.Fields(`tmpfs ramfs devtmpfs hugetlbfs overlay squashfs proc sysfs cgroup cgroup2 devpts mqueue nsfs bpf debugfs tracefs
+	securityfs selinuxfs configfs fusectl pstore efivarfs binfmt_misc rpc_pipefs nfsd fuse.lxcfs fuse.snapfuse`)
+
+// DiskMounts returns the paths at which a disk or a file server is mounted. It asks none of them.
+func DiskMounts() (points []string) {
+	text, _ := os.ReadFile("/proc/self/mounts") // Without it no mount is found.
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Split(line, " "); len(fields) > 2 && !slices.Contains(withoutData, fields[2]) {
+			points = append(points, mountEscapes.Replace(fields[1]))
+		}
+	}
+	return points
 }

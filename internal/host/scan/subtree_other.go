@@ -7,3 +7,6 @@ func (*MountTable) Subtree(string) string { return "" }
 
 // MountTable has nothing to remember here.
 type MountTable struct{}
+
+// DiskMounts returns none, since only Linux tells.
+func DiskMounts() []string { return nil }
