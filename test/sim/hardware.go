@@ -128,6 +128,8 @@ func (h *hardware) Limit(dir string, free int64) error {
 
 func (h *hardware) Break(dir string, broken bool) { h.Volume(dir).Broken = broken }
 
+func (h *hardware) Protect(dir string, readOnly bool) { h.Volume(dir).ReadOnly = readOnly }
+
 func (h *hardware) Twin(original *mesh.Site, without *mesh.Node) (*mesh.Site, error) {
 	h.twins++
 	alone := make(links.Topology, len(h.sites))

@@ -40,6 +40,7 @@ func profiles() []profile {
 		{"reliance", 0, reliance},
 		{"bad-shards", 0, badShards},
 		{"flash", 0, flash},
+		{"stranded", 0, stranded},
 		{"power", 0, power},
 		{"locks", 0, locks},
 		{"failures", 0, failures},
@@ -105,7 +106,7 @@ func everything(d dice, p *Plan) {
 	p.Slowness = pick(d, 1, 2, 4) + p.Sites*p.Nodes/3 // so that a large mesh costs not much more
 	// Without forget and gc nothing is ever freed.
 	p.Operations = slices.Concat(d.some(80, drill.Operations()...), d.some(30, drill.OptInOperations()...), []string{"forget", "gc"})
-	p.Faults = d.some(pick(d, 10, 20, 35), slices.DeleteFunc(p.possibleFaults(), func(name string) bool { return name == drill.KillSpares })...)
+	p.Faults = d.some(pick(d, 10, 20, 35), slices.DeleteFunc(p.possibleFaults(), func(name string) bool { return name == drill.KillSpares || name == drill.StrandFlash })...)
 	// A disturbance excuses failed requests, so some runs have none.
 	p.Disturbances = d.some(pick(d, 0, 20, 20, 50), namesOf(new(hardware).commonDisturbances())...)
 }
@@ -174,6 +175,15 @@ func flash(d dice, p *Plan) {
 	p.Operations = append(d.some(60, "rotate", "restore", "hold", "unhold", "undelete", "check"), "forget", "gc")
 	p.Faults = append(d.some(15, "power-cut-site", "empty-disk", "lose-disk"), "lose-flash")
 	p.Disturbances = d.some(15, "crash", "freeze", "slow-disk")
+}
+
+// stranded has the disks of some nodes stop taking shards amid backups and collections, before the site loses every data folder.
+func stranded(d dice, p *Plan) {
+	small(d, p, 1)
+	p.Nodes, p.Disks, p.Hosts, p.Slowness = pick(d, 5, 5, 6, 6, 7, 9, 12), 2, 2, 2
+	p.Trash, p.Focus = []time.Duration{0}, pick(d, []string{"collect"}, []string{"front"})
+	p.Operations, p.Moves = []string{"rotate", "restore", "forget", "gc"}, []string{"status"}
+	p.Faults, p.Disturbances = []string{drill.StrandFlash}, nil
 }
 
 // leadership has voters crash, lose touch and go back in time, several at once.

@@ -42,6 +42,8 @@ type client struct {
 	unaided atomic.Bool
 	// unmounted has the sites whose disks are away, and will return.
 	unmounted sync.Map
+	// stranded has the sites whose disks may refuse changes. Such a site still lists what it has yet to confirm, and may then lose that.
+	stranded sync.Map
 	// heldUntil is when a lasting disturbance ended, by the history's clock. It is Forever during one, and zero before.
 	heldUntil atomic.Int64
 
@@ -144,6 +146,10 @@ func (c *client) list(ctx context.Context, site, host string) (listed []checker.
 		r.args = append(r.args, "--host", host)
 	}
 	r.parse = func(e *checker.Event, out proc.Result) error {
+		if _, stranded := c.stranded.Load(site); stranded {
+			e.Exit, e.Error = 1, "the site's disks may not have recorded what it lists"
+			return nil
+		}
 		var all []checker.Snapshot
 		if err := json.Unmarshal(out.Stdout, &all); err != nil {
 			return err

@@ -72,6 +72,7 @@ func Faults() []Fault {
 		{Name: "absent-disks", run: (*lane).absentDisks, OptIn: true},
 		{Name: "lose-disk", run: (*lane).loseDisk, Disks: true},
 		{Name: "lose-flash", run: (*lane).loseFlash, Disks: true, OptIn: true},
+		{Name: StrandFlash, run: (*lane).strandFlash, Disks: true, Nodes: 5, Simulated: true, OptIn: true},
 		{Name: "kill-rack", run: (*lane).killRack, Racks: true},
 		{Name: "lose-rack", run: (*lane).loseRack, Racks: true},
 		{Name: "power-cut", run: (*lane).powerCut, Power: true, OptIn: true},

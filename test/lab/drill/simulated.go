@@ -26,6 +26,8 @@ type Simulator interface {
 	Limit(dir string, free int64) error
 	// Break makes everything on a folder's disk fail with EIO, or ends that.
 	Break(dir string, broken bool)
+	// Protect makes a folder's disk read-only, or ends that.
+	Protect(dir string, readOnly bool)
 	// Spoil makes the page around a byte read as EIO until it is written again.
 	Spoil(path string, at int64) error
 	// Twin returns a stopped copy of a site, out of everyone's reach, on disks as a power cut would leave them.

@@ -54,6 +54,8 @@ type Volume struct {
 	Capacity           int64
 	// Broken makes every operation fail with EIO.
 	Broken bool
+	// ReadOnly makes every change to a file's contents fail with EROFS.
+	ReadOnly bool
 	// Mechanism, if it is set, takes the time of every read, write and sync of a file.
 	Mechanism Mechanism
 

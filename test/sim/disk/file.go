@@ -28,6 +28,8 @@ func (f *file) check(op string, writes bool) error {
 		return failure(op, f.path, syscall.EBADF)
 	case f.volume.Broken:
 		return failure(op, f.path, syscall.EIO)
+	case writes && f.volume.ReadOnly:
+		return failure(op, f.path, syscall.EROFS)
 	}
 	return nil
 }
