@@ -6,8 +6,8 @@
 
 **Cause** `disk add` took any disk, and the gate went on without a node that had no room.
 
-**Fix** [`disk add` refuses such a disk](../confirm-what-is-recorded.md#first-disks), and waits for the move. A site whose node was started with one is not healthy.
+**Fix** [`disk add` refuses such a disk](../confirm-what-is-recorded.md#first-disks), and waits for the move. A site whose node was started with one is not healthy. Before a commit, repair gives the reused shards that don't fit to other nodes' disks, as it does those that [can't leave flash](../settling-by-pack.md). Where no other disk can take them, as at a site of three, the node counts as one whose disks are full.
 
-**Test** `TestAFirstDiskIsRefusedIfTheShardsDoNotFit` and `TestOldBackupsComeBackFromFirstDisksAsSoonAsTheyAreAdded`.
+**Test** `TestAFirstDiskIsRefusedIfTheShardsDoNotFit`, `TestOldBackupsComeBackFromFirstDisksAsSoonAsTheyAreAdded` and `TestShardsThatAFirstDiskHasNoRoomForGoToAnotherNodesDisk`.
 
-**Cost** The command can take hours.
+**Cost** The command can take hours, and so can such a commit.

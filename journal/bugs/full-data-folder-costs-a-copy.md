@@ -1,6 +1,6 @@
 # A full data folder cost a backup its third copy
 
-**Found by** A model that wrote none of the code, by reading.
+**Found by** A model that wrote none of the code.
 
 **Showed as** At a site of three, a node with a full data folder and roomy disks got no shard of a new pack. The backup was confirmed with two copies, until repair added the third from the reserve.
 

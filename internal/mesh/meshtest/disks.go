@@ -1,8 +1,6 @@
 package meshtest
 
 import (
-	"sync/atomic"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
@@ -28,15 +26,23 @@ func (s *Site) AddDisks(free uint64, nodes ...*consensustest.Node) {
 	}
 }
 
+// FillDisk makes one node's disk a FullDisk, whatever AddDisks says.
+func (s *Site) FillDisk(n *consensustest.Node) { s.fullDisks.Store(n.Index, true) }
+
 func (s *Site) holdsMove() bool { return s.diskRoom.Load() == TightDisk }
 
 type measured struct {
 	vfs.FS
-	free *atomic.Uint64
+	site *Site
+	node int
 }
 
 func (m measured) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if free := m.free.Load(); free > 0 && path == disk {
+	free := m.site.diskRoom.Load()
+	if _, full := m.site.fullDisks.Load(m.node); full {
+		free = FullDisk
+	}
+	if free > 0 && path == disk {
 		return vfs.DiskUsage{TotalBytes: diskSize, AvailBytes: free, UsedBytes: diskSize - free}, nil
 	}
 	return m.FS.GetDiskUsage(path)

@@ -65,6 +65,7 @@ type Site struct {
 	nodes     sync.Map // *Node by *consensustest.Node
 	intercept atomic.Pointer[rpc.Interceptor]
 	diskRoom  atomic.Uint64
+	fullDisks sync.Map // by the node's index
 }
 
 // Node is one run of a node.
@@ -112,7 +113,7 @@ func Start(tb testing.TB, o Options) (*gossiptest.Mesh, []*Site) {
 func (s *Site) wire(n *Node, o Options) *Node {
 	var err error
 	n.Parts, err = datapath.Open(datapath.Config{
-		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: measured{n.FS, &s.diskRoom}, Dir: "/", Capacity: o.Capacity, HoldMove: s.holdsMove},
+		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: measured{n.FS, s, n.Index}, Dir: "/", Capacity: o.Capacity, HoldMove: s.holdsMove},
 		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, LockClock: o.LockClock, Trash: o.Trash, Log: cmp.Or(o.DataLog, slog.New(slog.DiscardHandler)),
 	})
 	Must(s.tb, err)

@@ -122,7 +122,7 @@ func Open(cfg Config) (*Parts, error) {
 	if cfg.CanRefetch != nil {
 		p.canRefetch = func(ctx context.Context) bool { return cfg.CanRefetch(ctx, group, cat, p.Gossip.Confirm) }
 	}
-	p.Gate = gate.New(group, chunks, gate.Rules{Catalog: cat}, p.Gossip.Counted, p.Repair.AddSpares)
+	p.Gate = gate.New(group, chunks, gate.Rules{Catalog: cat}, p.Gossip.Counted, p.Repair)
 	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Capacity.Space, Have: chunks.Locator.Have, Mux: mux, Client: client})
 	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Lenient.Nodes(), Chunks: chunks.Lenient, Busy: chunks.Activity.Busy, Log: log})
 	p.Retention = retention.New(retention.Config{

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/statecopy"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
@@ -25,14 +26,22 @@ func (r *Repair) moveStuckForever(ctx context.Context) {
 		if !statecopy.AnyStuck(r.store.Roster.View()) {
 			continue
 		}
-		if err := r.moveStuck(ctx); err != nil && ctx.Err() == nil {
+		if err := r.moveStuck(ctx, r.store.Copies.TakeCensus(ctx), reserveRoom); err != nil && ctx.Err() == nil {
 			r.store.Log.Warn("can't move shards from flash to other nodes' disks yet", "error", err)
 		}
 	}
 }
 
-func (r *Repair) moveStuck(ctx context.Context) error {
+// MoveToOtherDisks does the same for shards in the data folders, for which their own nodes' first disks have no room.
+// Those may be many, so they leave backups the last of the room. Failures are left for the caller's check to find.
+func (r *Repair) MoveToOtherDisks(ctx context.Context, names []shard.Name) {
 	census := r.store.Copies.TakeCensus(ctx)
+	census.AddStuck(names)
+	_ = r.moveStuck(ctx, census, standInRoom)
+}
+
+// moveStuck takes at most that room.
+func (r *Repair) moveStuck(ctx context.Context, census *statecopy.Census, most allowance) error {
 	if !census.Promised() {
 		return nil
 	}
@@ -43,7 +52,7 @@ func (r *Repair) moveStuck(ctx context.Context) error {
 	var moves errgroup.Group
 	moves.SetLimit(stuckAtOnce)
 	for _, old := range packs {
-		if p, ok := s.planStuck(old, census); ok {
+		if p, ok := s.planStuck(old, census, most); ok {
 			moves.Go(func() error {
 				_, err := r.mend(ctx, old, p, s)
 				return err
@@ -55,14 +64,16 @@ func (r *Repair) moveStuck(ctx context.Context) error {
 
 // planStuck gives a pack's stuck shards to free nodes. If that leaves it under two spares on disks, and a narrower code
 // on the nodes that take shards has more, it takes that.
-func (s *assessment) planStuck(old *packtable.Pack, census *statecopy.Census) (plan, bool) {
+func (s *assessment) planStuck(old *packtable.Pack, census *statecopy.Census, most allowance) (plan, bool) {
 	shape, spares := old.Shape(), census.Spares(old)
-	p := plan{urgency: exposed, data: shape.Data, third: shape.Third}
-	if spares < 1 {
-		p.allowance = reserveRoom
+	p := plan{urgency: exposed, data: shape.Data, third: shape.Third, allowance: most}
+	if most == reserveRoom && spares > 0 {
+		p.allowance = freeRoom
 	}
 	room := stripe.RoomFor(&s.emptiestFirst, old.Size, p.allowance == reserveRoom)
-	room = room.Sparing(func(n *roster.Node) bool { return !census.TakesOnDisks(n.ID) })
+	room = room.Sparing(func(n *roster.Node) bool {
+		return !census.TakesOnDisks(n.ID) || most == standInRoom && !n.Report.Space.FitsBesideKept(room.Shard)
+	})
 	for i, held := range old.Shards {
 		if slices.Contains(shape.Holders, held.Node) && !held.Bad && !census.IsStuck(old.Name(i)) {
 			p.kept = append(p.kept, held.Node)

@@ -54,9 +54,7 @@ func (c *Copies) census(ctx context.Context, slow *roster.Laggards, at consensus
 		return onFlashMethod.Call(ctx, c.Client, n.Addr, &at)
 	})
 	for _, answer := range s.answers {
-		for _, name := range answer.OnFlash {
-			s.onFlash[name] = true
-		}
+		s.AddStuck(answer.OnFlash)
 	}
 	return s
 }
@@ -64,6 +62,13 @@ func (c *Copies) census(ctx context.Context, slow *roster.Laggards, at consensus
 // Promised reports whether the site is meant to come back from its disks.
 func (s *Census) Promised() bool {
 	return restsOnDisks(s.view, func(n *roster.Node) bool { return s.answers[n].Readiness == diskless })
+}
+
+// AddStuck counts some shards as stuck in their nodes' data folders.
+func (s *Census) AddStuck(names []shard.Name) {
+	for _, name := range names {
+		s.onFlash[name] = true
+	}
 }
 
 // IsStuck reports whether a shard could not leave flash.

@@ -46,7 +46,8 @@ func (f *DataFolders) Matter(ctx context.Context) bool {
 // Leave has the shards of some packs, and of their bases, moved to the disks. It fails if a pack then needs the data folders,
 // or if several nodes have failed and so left it no spare.
 // As in settling, a node that is down, very slow or has no room counts as one of those whose disks may be missing.
-func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) error {
+// It also returns the shards that their nodes had no room for.
+func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) (left []shard.Name, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	v, began, packs := f.roster.View(), time.Now(), f.withBases(numbers)
@@ -77,13 +78,16 @@ func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) err
 		case <-impatience:
 			last := f.roster.View().Node(asked[0].ID)
 			if last == nil || !last.Up || last.Report.LeftBehind >= asked[0].Report.LeftBehind {
-				return nil
+				return left, nil
 			}
 			asked[0], began = last, time.Now()
 		case a := <-answers:
 			asked = slices.DeleteFunc(asked, func(n *roster.Node) bool { return n.ID == a.node.ID })
 			failure = cmp.Or(failure, a.err)
 			for j, i := range a.packs {
+				if a.err == nil && a.left[j] {
+					left = append(left, a.shards[j].Name)
+				}
 				if a.err != nil || a.left[j] {
 					stuck[i], failed[i] = a.node, failed[i]+1
 				} else {
@@ -96,14 +100,16 @@ func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) err
 		switch {
 		case n == nil || spares[i] >= min(failed[i]-1, 1):
 		case failure != nil:
-			return rpc.Errorf(rpc.Busy, "old data could not be moved from the data folders to the disks: %v", failure)
+			return left, rpc.Errorf(rpc.Busy, "old data could not be moved from the data folders to the disks: %v", failure)
 		case n.Report.Space.Failure != "":
-			return rpc.Errorf(rpc.NodesDown, "the write reuses data that is still in the data folders, and no disk of %s works: %s", n.Name, n.Report.Space.Failure)
+			return left, rpc.Errorf(rpc.NodesDown, "the write reuses data that is still in the data folders, and no disk of %s works: %s",
+				n.Name, n.Report.Space.Failure)
 		default:
-			return rpc.Errorf(rpc.Full, "the write reuses data that is still in the data folders, and the disks of %s have no room for it; add a disk", n.Name)
+			return left, rpc.Errorf(rpc.Full,
+				"the write reuses data that is still in the data folders, and the disks of %s have no room for it; add a disk", n.Name)
 		}
 	}
-	return nil
+	return left, nil
 }
 
 func (f *DataFolders) withBases(numbers []packtable.Number) (packs []*packtable.Pack) {
@@ -137,10 +143,11 @@ func (f *DataFolders) Crowding(ctx context.Context, numbers []packtable.Number, 
 
 // leftAnswer says which packs a node has shards of, by their places, and whether each shard is in its data folder.
 type leftAnswer struct {
-	node  *roster.Node
-	packs []int
-	left  []bool
-	err   error
+	node   *roster.Node
+	packs  []int
+	shards []shard.Held
+	left   []bool
+	err    error
 }
 
 func (f *DataFolders) ask(ctx context.Context, n *roster.Node, packs []*packtable.Pack, move bool) leftAnswer {
@@ -152,7 +159,7 @@ func (f *DataFolders) ask(ctx context.Context, n *roster.Node, packs []*packtabl
 			}
 		}
 	}
-	if len(a.packs) == 0 {
+	if a.shards = req.Shards; len(a.packs) == 0 {
 		return a
 	}
 	ctx, cancel := n.BindFor(ctx, moveLimit)

@@ -99,7 +99,7 @@ func (rc *Reclaimer) replacedOnDisks(ctx context.Context, proofs []Emptied) ([]E
 	for _, p := range proofs {
 		all = append(all, p.Replacements...)
 	}
-	switch err := rc.dataFolders.Leave(ctx, all); {
+	switch _, err := rc.dataFolders.Leave(ctx, all); {
 	case err == nil:
 		return proofs, nil
 	case rpc.CodeOf(err) != rpc.Full:

@@ -157,7 +157,12 @@ func (g *Gate) leaveDataFolders(ctx context.Context, proof *Proof) error {
 		}
 		proof = whole
 	}
-	return g.store.DataFolders.Leave(ctx, proof.Packs)
+	left, err := g.store.DataFolders.Leave(ctx, proof.Packs)
+	if len(left) > 0 {
+		g.repair.MoveToOtherDisks(ctx, left)
+		_, err = g.store.DataFolders.Leave(ctx, proof.Packs)
+	}
+	return err
 }
 
 func (g *Gate) crowded() bool { return slices.ContainsFunc(g.store.Health.View().Nodes, store.Crowded) }

@@ -44,8 +44,10 @@ type client struct {
 	node *meshtest.Node
 }
 
-func newClient(t *testing.T, disks bool) *client {
-	_, sites := meshtest.Start(t, meshtest.Options{Idle: []string{"across", "detect"}})
+func newClient(t *testing.T, disks bool) *client { return newClientAt(t, 3, disks) }
+
+func newClientAt(t *testing.T, nodes int, disks bool) *client {
+	_, sites := meshtest.Start(t, meshtest.Options{Nodes: nodes, Idle: []string{"across", "detect"}})
 	s := sites[0]
 	s.Eventually("the bucket", func() bool { return s.Lead().Buckets.Create(t.Context(), repo, bucket.Settings{}) == nil })
 	time.Sleep(5 * time.Second) // The nodes read their disks.
@@ -367,7 +369,26 @@ func TestACommitWaitsForTheLastNodeWhileThatKeepsMovingShards(t *testing.T) {
 	})
 }
 
-// Only a node that was started with such a disk, or whose disk has filled since, gets here. `disk add` refuses it.
+func TestShardsThatAFirstDiskHasNoRoomForGoToAnotherNodesDisk(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClientAt(t, 4, false)
+		commit := c.commit()
+		holder := c.packOf(payload).Shards[0].Node
+		for _, n := range c.Nodes {
+			if n.Group.Self().ID == holder {
+				c.FillDisk(n)
+			}
+		}
+		c.AddDisks(meshtest.RoomyDisk)
+		time.Sleep(10 * time.Second) // The other nodes' shards move.
+		meshtest.Must(t, commit())
+		if left, p := c.inDataFolders(payload), c.packOf(payload); left > 0 || len(p.Shape().Holders) != 3 {
+			t.Errorf("%d shards of the payload are in the data folders, of %+v", left, p.Shards)
+		}
+	})
+}
+
+// At a site of three no other disk could take them. Only a node that was started with such a disk, or whose disk has filled since, gets here. `disk add` refuses it.
 func TestANodeWhoseFirstDiskHasNoRoomCountsAsOneWithoutDisks(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newClient(t, false)

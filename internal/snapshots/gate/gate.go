@@ -27,6 +27,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
@@ -38,15 +39,23 @@ const lookupBatch, largestBatch = 8192, 1 << 18
 // ErrBaseGone says that the site does not list the base that a check was to build on.
 var ErrBaseGone = rpc.Errorf(rpc.Conflict, "the base snapshot is not listed here")
 
+// Repairer mends packs ahead of their turn, for a check that waits.
+type Repairer interface {
+	// AddSpares gives packs a spare shard.
+	AddSpares(ctx context.Context, packs []packtable.Number, hostWaits bool)
+	// MoveToOtherDisks takes shards out of the data folders of nodes whose disks have no room for them.
+	MoveToOtherDisks(ctx context.Context, names []shard.Name)
+}
+
 // Gate checks and lists snapshots on one node.
 type Gate struct {
-	group     *consensus.Group
-	store     *store.Chunks
-	rules     Rules
-	listings  listings
-	shown     atomic.Pointer[shown]
-	counted   func(context.Context) catalog.Counted
-	addSpares func(ctx context.Context, packs []packtable.Number, hostWaits bool)
+	group    *consensus.Group
+	store    *store.Chunks
+	rules    Rules
+	listings listings
+	shown    atomic.Pointer[shown]
+	counted  func(context.Context) catalog.Counted
+	repair   Repairer
 	// wholeChecks bounds the memory of leaveDataFolders.
 	wholeChecks *semaphore.Weighted
 	// begun has the backups for which Run has yet to look ahead.
@@ -56,12 +65,12 @@ type Gate struct {
 }
 
 // New returns the gate of a node whose group was opened with rules.Commands.
-// counted returns the sites whose copies count, without asking any of them. addSpares gives packs a spare shard now.
+// counted returns the sites whose copies count, without asking any of them.
 func New(group *consensus.Group, chunks *store.Chunks, rules Rules,
-	counted func(context.Context) catalog.Counted, addSpares func(context.Context, []packtable.Number, bool),
+	counted func(context.Context) catalog.Counted, repair Repairer,
 ) *Gate {
 	return &Gate{
-		group: group, store: chunks, rules: rules, counted: counted, addSpares: addSpares,
+		group: group, store: chunks, rules: rules, counted: counted, repair: repair,
 		wholeChecks: semaphore.NewWeighted(4), inspectedAtOnce: inspectedAtOnce, listings: listings{turn: make(chan struct{}, 1)},
 		begun: make(chan begunOn, mostAhead),
 	}

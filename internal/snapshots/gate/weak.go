@@ -30,7 +30,7 @@ func (g *Gate) repairBase(ctx context.Context, id record.ID, hostWaits bool) {
 			weak = g.store.Health.WeakFor(r, base.Snapshot.Host, 2*base.Snapshot.Bytes)
 		}
 	})
-	g.addSpares(ctx, slices.Collect(maps.Keys(weak)), hostWaits)
+	g.repair.AddSpares(ctx, slices.Collect(maps.Keys(weak)), hostWaits)
 }
 
 // strengthen makes Durable those of the chunks that are Weak, and updates their
@@ -95,7 +95,7 @@ func (c *checker) repairPacks(ctx context.Context, needed map[packtable.Number]u
 		p := c.store.Table.Pack(n)
 		return p == nil || p.Condemned != 0 || bytes*worthRepair < uint64(p.Size)
 	})
-	c.addSpares(ctx, slices.Collect(maps.Keys(needed)), c.FromHost)
+	c.repair.AddSpares(ctx, slices.Collect(maps.Keys(needed)), c.FromHost)
 	return len(needed) > 0
 }
 
