@@ -104,7 +104,7 @@ func (n *node) wire() error {
 	collector := collect.New(parts.Store, collect.Config{
 		Group: group, Catalog: cat, Mux: mux, Client: n.client, Log: log,
 		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, PauseRecords: links.Pause, InContact: links.InContact,
-		Unsealed: parts.Buckets.Journal.Roots,
+		Unsealed: parts.Buckets.Journal.Roots, DropParts: parts.Buckets.Journal.DropParts,
 	})
 	n.run(collector.Run)
 	buckets := census.Census{Group: group, Catalog: cat, Journal: parts.Buckets.Journal}

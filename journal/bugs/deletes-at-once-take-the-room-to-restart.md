@@ -13,4 +13,4 @@ Counting a batch twice for each node was not built, since the least reserve woul
 
 **Cost.** Batches that arrive together can all get 503, although one of them would fit.
 
-**Left.** The gate asks only once the nodes' reports say that the site is full. If roomy disks are filled to the brim at a stroke, deletes of the next second are not counted, and can use the reserve up.
+**Later.** The gate asked only once the nodes' reports said that the site was full, so deletes in the second after the disks had filled were not counted. It now asks the nodes first if its own disks are full, or the deletes are many (`TestDeletesAreCountedFromTheMomentThatTheDisksFill`). That costs each delete a look at the node's free space.

@@ -76,5 +76,5 @@ type rules struct{ catalog *catalog.Catalog }
 // Commands returns what the site's Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
 	u := rules{cat}
-	return []consensus.AnyCommand{u.write(), u.advance(), u.noteLoss(), u.noteRescue(), u.leave(), u.settle()}
+	return []consensus.AnyCommand{u.write(), u.advance(), u.noteLoss(), u.noteRescue(), u.leave(), u.settle(), dropParts}
 }

@@ -35,7 +35,8 @@ func (j *Journal) Roots(r kv.Reader) iter.Seq2[manifest.Ref, gate.Holder] {
 		}
 		for key, value := range kv.Prefix(r, []byte(parts)) {
 			p, id := kv.Decode[Part](value), bucketOf(parts, key)
-			if !yieldRefs(p.Content, gate.Holder{Name: "upload " + p.UploadID + " to " + describe(id), Uploader: id.Owner}, yield) {
+			holder := gate.Holder{Name: "upload " + p.UploadID + " to " + describe(id), Uploader: id.Owner, Part: partRow(key, value)}
+			if !yieldRefs(p.Content, holder, yield) {
 				return
 			}
 		}

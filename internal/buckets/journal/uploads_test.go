@@ -58,3 +58,32 @@ func TestUploadsOfBothFormatsAreListedInOrderAndEnded(t *testing.T) {
 		t.Errorf("%d uploads are left", len(left))
 	}
 }
+
+func TestALostPartLeavesItsUploadUnlessItHasBeenSentAgain(t *testing.T) {
+	tx, id := kv.NewMemory(), bucket.ID{Owner: "db", Name: "repo"}
+	send := func(number int, size int64) {
+		was := Load(tx, id)
+		h, part := was, Part{Part: bucket.Part{UploadID: "u", Number: number, Size: size}}
+		h.apply(tx, id, &outcome{Uploads: []uploadEdit{{AddPart: &part}}})
+		h.save(tx, id, &was)
+	}
+	rows := func() (rows [][]byte) {
+		for key, value := range kv.Prefix(tx, []byte(parts)) {
+			rows = append(rows, []byte(partRow(key, value)))
+		}
+		return rows
+	}
+	send(1, 10)
+	send(2, 10)
+	lost := rows()
+	send(2, 20)
+	sentAgain := rows()[1]
+	for range 2 {
+		if _, err := applyDropParts(tx, 0, &lost); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if left := rows(); len(left) != 1 || !slices.Equal(left[0], sentAgain) || Load(tx, id).UploadRows != 1 {
+		t.Errorf("%d parts are left, and the head counts %d", len(left), Load(tx, id).UploadRows)
+	}
+}

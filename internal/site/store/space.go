@@ -21,6 +21,7 @@ const ample = 1 << 30
 // Capacity says how much room the site has, and for whom.
 type Capacity struct {
 	roster    *roster.Roster
+	own       *shard.Store
 	stripes   *stripe.Stripes
 	table     *Table
 	reclaimer *Reclaimer
@@ -42,6 +43,17 @@ func (c *Capacity) Room(ctx context.Context) error {
 	}
 	_, _, err := c.stripes.Place(v, PackSize, false, nil)
 	return err
+}
+
+// manyDeletes is the size of a change that takes a good part of the least reserve for deletes.
+const manyDeletes = 64 << 10
+
+// NoticeFilling brings the picture of the nodes up to date before deletes of so many bytes, if other files may have filled the disks since
+// the last reports. Few deletes can't pay for asking each node, but this node's own disks most likely fill with the others'.
+func (c *Capacity) NoticeFilling(ctx context.Context, bytes int64) {
+	if v := c.roster.View(); !slices.ContainsFunc(v.Nodes, Crowded) && (bytes >= manyDeletes || !c.own.Space().Takes(PackSize, false)) {
+		c.roster.Refresh(ctx)
+	}
 }
 
 // LendsReserve reports whether no node would have used more than a share of its reserve once it has stored so many bytes.

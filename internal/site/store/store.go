@@ -170,7 +170,7 @@ func (s *Store) assemble(cfg Config) {
 	s.Activity = &Activity{group: group, roster: nodes}
 	s.Table = &Table{group: group, stripes: stripes, log: s.Log}
 	s.Health = &Health{group: group, client: client, roster: nodes, table: s.Table}
-	s.Capacity = &Capacity{roster: nodes, stripes: stripes, table: s.Table}
+	s.Capacity = &Capacity{roster: nodes, own: s.Keeper.Shards, stripes: stripes, table: s.Table}
 	s.DataFolders = &DataFolders{group: group, client: client, roster: nodes, disks: s.Keeper.Shards.Registry}
 	s.Locator = &Locator{group: group, roster: nodes, index: s.Index, table: s.Table, health: s.Health, wanted: make(chan chunk.Name, mostWanted)}
 	s.Locator.places.known.Limit = maxPlaces

@@ -64,6 +64,8 @@ type Config struct {
 	PauseRecords func(ctx context.Context, limit time.Duration) (resume func())
 	// Unsealed, if set, yields the chunks and subtrees that a state keeps outside any snapshot, and what needs each. They have passed the gate.
 	Unsealed func(kv.Reader) iter.Seq2[manifest.Ref, gate.Holder]
+	// DropParts, if set, takes parts that Unsealed has yielded out of their uploads.
+	DropParts func(context.Context, []gate.Holder) error
 	// Timing is DefaultTiming if zero.
 	Timing Timing
 	Log    *slog.Logger

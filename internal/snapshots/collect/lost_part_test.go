@@ -1,7 +1,7 @@
 package collect
 
 import (
-	"strings"
+	"context"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -10,16 +10,13 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
-	"github.com/meshvault/meshvault/test/openbug"
 	"github.com/meshvault/meshvault/test/virtual"
 )
-
-// These show open bugs of docs/known-issues.md. Each also has a case without the trigger.
 
 // startUpload returns a site at which host db has an unfinished upload, and the list and a chunk of that upload's one part.
 func startUpload(t *testing.T) (s *site, h *holding, list, data chunk.Name) {
 	h = &holding{Holder: gate.Holder{Name: "upload 7", Uploader: "db"}}
-	s = startSite(t, options{nodes: 4, unsealed: h.all})
+	s = startSite(t, options{nodes: 4, unsealed: h.all, dropParts: func(context.Context, []gate.Holder) error { h.Store(nil); return nil }})
 	part := fresh(20)
 	s.write(part)
 	tree := s.backupOf("db", part)
@@ -37,18 +34,14 @@ func (s *site) ruin(name chunk.Name) {
 	s.awaitAudit()
 }
 
-// reportKeptGarbage collects, and reports whether garbage stays. With or without the bug, gc must give the reason exactly if some does.
-func (s *site) reportKeptGarbage(t *testing.T, triggered bool, garbage []chunk.Chunk, reason string) {
-	t.Helper()
-	got := s.gc()
-	left := s.stored(garbage)
-	if strings.Contains(got.Problem, reason) != (left > 0) {
-		t.Errorf("%d chunks of garbage are left, and gc says %+v", left, got)
+func (s *site) expectFreed(garbage []chunk.Chunk) {
+	s.tb.Helper()
+	if got := s.gc(); s.stored(garbage) > 0 || got.Problem != "" {
+		s.tb.Errorf("%d chunks of garbage are left: %+v", s.stored(garbage), got)
 	}
-	openbug.Report(t, triggered, left > 0, "%d chunks of garbage are left: %+v", left, got)
 }
 
-func TestKnownBugAnUploadThatHasLostAPartKeepsOlderGarbage(t *testing.T) {
+func TestAnUploadThatHasLostAPartKeepsNoGarbage(t *testing.T) {
 	t.Parallel()
 	for name, lost := range map[string]bool{"the part is lost": true, "the part is whole": false} {
 		virtual.Run(t, name, func(t *testing.T) {
@@ -58,19 +51,16 @@ func TestKnownBugAnUploadThatHasLostAPartKeepsOlderGarbage(t *testing.T) {
 			if lost {
 				s.ruin(list)
 			}
-			for range 2 {
-				s.awaitHealth()
-				s.reportKeptGarbage(t, lost, garbage, h.Name)
-			}
-			h.Store(nil)
-			if got := s.gc(); s.stored(garbage) > 0 {
-				t.Errorf("%d chunks of garbage outlast the upload: %+v", s.stored(garbage), got)
+			s.awaitHealth()
+			s.expectFreed(garbage)
+			if dropped := h.Load() == nil; dropped != lost {
+				t.Errorf("the part has left its upload: %v", dropped)
 			}
 		})
 	}
 }
 
-func TestKnownBugAnUploadThatHasLostAPartHoldsUpADrain(t *testing.T) {
+func TestAnUploadThatHasLostAPartHoldsUpNoDrain(t *testing.T) {
 	t.Parallel()
 	for name, needed := range map[string]bool{"the lost pack has the part": true, "the lost pack has garbage": false} {
 		virtual.Run(t, name, func(t *testing.T) {
@@ -82,24 +72,20 @@ func TestKnownBugAnUploadThatHasLostAPartHoldsUpADrain(t *testing.T) {
 			}
 			s.ruin(data)
 			// A drain waits for the remains on its node.
-			waits := func() (packs uint64) {
-				s.gc()
-				for _, n := range s.Nodes {
-					packs += s.leader().Repair.RemainsOn(n.Group.Self().ID)
+			s.gc()
+			for _, n := range s.Nodes {
+				if packs := s.leader().Repair.RemainsOn(n.Group.Self().ID); packs > 0 {
+					t.Errorf("%s must keep the remains of %d packs", n.Name, packs)
 				}
-				return packs
 			}
-			packs := waits()
-			openbug.Report(t, needed, packs > 0, "the nodes must keep the remains of %d packs", packs)
-			h.Store(nil)
-			if packs := waits(); packs > 0 {
-				t.Errorf("the remains of %d packs outlast the upload", packs)
+			if dropped := h.Load() == nil; dropped != needed {
+				t.Errorf("the part has left its upload: %v", dropped)
 			}
 		})
 	}
 }
 
-func TestKnownBugNothingIsFreedBesideALostPartWhileAPackReturns(t *testing.T) {
+func TestGarbageIsFreedBesideALostPartWhileAPackReturns(t *testing.T) {
 	t.Parallel()
 	for name, returns := range map[string]bool{"a lost pack waits to return": true, "no lost pack can return": false} {
 		virtual.Run(t, name, func(t *testing.T) {
@@ -121,7 +107,7 @@ func TestKnownBugNothingIsFreedBesideALostPartWhileAPackReturns(t *testing.T) {
 			garbage := fresh(20)
 			s.forget(s.backupOf("web", garbage))
 			s.awaitHealth()
-			s.reportKeptGarbage(t, returns, garbage, "nothing can be freed")
+			s.expectFreed(garbage)
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -24,6 +25,7 @@ func (c *Collector) abandonRemainsForever(ctx context.Context) {
 	for rest := remainsEvery; c.Group.Rest(ctx, rest); {
 		began := time.Now()
 		if c.remainsHoldANode() && c.mayFree() == nil {
+			c.dropLostParts(ctx)
 			if err := c.abandonRemains(ctx); err != nil && ctx.Err() == nil {
 				c.Log.Warn("can't give up the remains of lost packs yet", "error", err)
 			}
@@ -60,14 +62,35 @@ func (c *Collector) abandonRemains(ctx context.Context) error {
 		}
 		unsealed = c.unsealedIn(r)
 	})
-	if !c.areWhole(ctx, unsealed) {
-		return nil
+	if lost, err := c.lacking(ctx, unsealed); err != nil || len(lost) > 0 {
+		return nil //nolint:nilerr // If it can't tell, the next look asks again.
 	}
 	return c.Store.AbandonRemains(ctx, ids)
 }
 
-// areWhole reports whether the site is known to have every chunk of refs. If it can't tell, the next collection asks again.
-func (c *Collector) areWhole(ctx context.Context, refs []unsealedRef) bool {
+// dropLostParts spares a site the wait for the end of an upload that has lost a part. Such a part may need any older pack of its host, and
+// any remains. Its client can send it again. If this fails, as before format 7, the part stays and collection keeps what it may need.
+func (c *Collector) dropLostParts(ctx context.Context) {
+	var parts []unsealedRef
+	c.Group.Look(func(r kv.Reader) {
+		if c.DropParts != nil && kv.Format(r) >= 7 && packtable.HasRemains(r) {
+			parts = slices.DeleteFunc(c.unsealedIn(r), func(ref unsealedRef) bool { return ref.holder.Uploader == "" })
+		}
+	})
+	lost, err := c.lacking(ctx, parts)
+	for holders := range slices.Chunk(lost, orderPacks) {
+		if err == nil {
+			c.Log.Warn("parts of unfinished uploads are lost, and must be sent again", "count", len(holders), "first", holders[0].Name)
+			err = c.DropParts(ctx, holders)
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		c.Log.Warn("can't take lost parts out of their uploads yet", "error", err)
+	}
+}
+
+// lacking returns the holders of those of refs of which the site is proven to lack a chunk. It fails if it can't tell.
+func (c *Collector) lacking(ctx context.Context, refs []unsealedRef) (holders []gate.Holder, _ error) {
 	w := &treewalk.Walker{Source: c.Store.ProvenNodes(), Memo: treewalk.NewMemo(), Pass: 1, Pacer: c.sweepPacer}
 	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
 		return c.Store.Absent(ctx, treewalk.Names(refs))
@@ -79,12 +102,19 @@ func (c *Collector) areWhole(ctx context.Context, refs []unsealedRef) bool {
 				nodes = append(nodes, ref.Name)
 			}
 		}
-		if absent, err := c.Store.Absent(ctx, names); err != nil || len(absent) > 0 {
-			return false
+		absent, err := c.Store.Absent(ctx, names)
+		if err != nil {
+			return nil, err
 		}
-		if broken, err := w.Broken(ctx, nodes); err != nil || len(broken) > 0 {
-			return false
+		broken, err := w.Broken(ctx, nodes)
+		if err != nil {
+			return nil, err
+		}
+		for _, ref := range batch {
+			if absent[ref.Name] || broken[ref.Name] {
+				holders = append(holders, ref.holder)
+			}
 		}
 	}
-	return true
+	return slices.Compact(holders), nil
 }

@@ -77,6 +77,7 @@ func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch
 		if err := t.mayFree(); err != nil {
 			return err
 		}
+		t.dropLostParts(ctx)
 		m, err := t.resumeMarks(ctx, watch, exact, requests)
 		if err != nil {
 			return err

@@ -44,6 +44,7 @@ type options struct {
 	timing        Timing
 	old           int  // how many of a site's nodes read no later format than the first
 	upgradesLater bool // The site stays at the first format until useLatestFormat.
+	dropParts     func(context.Context, []gate.Holder) error
 	unsealed      func(kv.Reader) iter.Seq2[manifest.Ref, gate.Holder]
 }
 
@@ -113,7 +114,7 @@ func startSite(tb testing.TB, o options) *site {
 func (s *site) wire(n *meshtest.Node, o options) {
 	c := New(n.Store, Config{
 		Group: n.Group, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,
-		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, InContact: n.Gossip.InContact, Unsealed: o.unsealed, Timing: o.timing,
+		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, InContact: n.Gossip.InContact, Unsealed: o.unsealed, DropParts: o.dropParts, Timing: o.timing,
 	})
 	c.reached = s.hold
 	c.queuePage = cmp.Or(o.queuePage, queuePage)

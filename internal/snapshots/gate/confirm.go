@@ -73,6 +73,9 @@ func (g *Gate) Confirm(ctx context.Context, w Write) error {
 // roomToRecord refuses a write that the disks are too full to record. Settling would fail only after it had taken effect.
 // If it refuses nothing, the caller must call done when the write has ended.
 func (g *Gate) roomToRecord(ctx context.Context, e Entry) (done func(), _ error) {
+	if e.Aim == Frees && g.store.Copies.OnDisks() {
+		g.store.Capacity.NoticeFilling(ctx, e.Size)
+	}
 	switch copies, site := g.store.Copies, g.rules.Catalog.Site; {
 	case e.Aim == Shows || !g.crowded() || rpc.CodeOf(g.store.Capacity.Room(ctx)) != rpc.Full:
 	case e.Aim == Frees:

@@ -26,6 +26,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -367,6 +368,24 @@ func TestACommitWaitsForTheLastNodeWhileThatKeepsMovingShards(t *testing.T) {
 			t.Errorf("%d shards of the payload are in the data folders", left)
 		}
 	})
+}
+
+func TestDeletesAreCountedFromTheMomentThatTheDisksFill(t *testing.T) {
+	for _, size := range []int64{1 << 10, 1 << 20} {
+		virtual.Run(t, fmt.Sprint(size), func(t *testing.T) {
+			c := newClient(t, false)
+			c.AddDisks(meshtest.RoomyDisk)
+			time.Sleep(10 * time.Second)
+			c.AddDisks(1)
+			done, err := c.node.Gate.RoomToRecord(t.Context(), gate.Entry{Aim: gate.Frees, Size: size})
+			if err == nil {
+				defer done()
+			}
+			if counted := c.node.Store.Copies.Deleting(); err == nil && counted != size {
+				t.Errorf("%d bytes of deletes are counted", counted)
+			}
+		})
+	}
 }
 
 func TestShardsThatAFirstDiskHasNoRoomForGoToAnotherNodesDisk(t *testing.T) {

@@ -76,8 +76,8 @@ func (c *Claim) Cover(later Claim) {
 type Holder struct {
 	// Name is in words for an operator.
 	Name string
-	// Uploader is the host, if the holder is an unfinished upload.
-	Uploader string
+	// Uploader is the host, if the holder is an unfinished upload. Part then names the part for whoever keeps it.
+	Uploader, Part string
 }
 
 // present calls submit, which is to make a claim of the proof for a snapshot of host, until the log takes one.
