@@ -42,6 +42,8 @@ type Bucket struct {
 	ReadOnly bool `json:"read_only,omitempty"`
 	// KeptAt, if this site does not show the bucket, are the sites that serve it.
 	KeptAt []string `json:"kept_at,omitempty" cbor:"kept_at,omitzero"`
+	// Lost says of such a bucket that no member has it.
+	Lost bool `json:"lost,omitempty" cbor:"lost,omitzero"`
 	// Awaited has, for each of its newest seals whose writes the site lacks, the members that list it. Only the report uses it.
 	Awaited [][]string `json:"-" cbor:"-"`
 	// MissingAt is the site's own name if it has none of the objects, or lacks data of those that it shows. Only the report uses it.

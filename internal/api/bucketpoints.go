@@ -16,7 +16,7 @@ var (
 	// OpenBucketPoint shows a restore point as a read-only bucket, at the site that answers.
 	OpenBucketPoint = rpc.Method[OpenBucketPointRequest, OpenedBucketPoint]{
 		Path: "/v1/buckets/open", Allow: rpc.Admins | rpc.Hosts, MaxBytes: smallMessage,
-		Effect: rpc.Adds, ServedBy: rpc.RetiredSites, Audit: rpc.DescribedEntry,
+		Effect: rpc.ChangesSite, ServedBy: rpc.RetiredSites, Audit: rpc.DescribedEntry,
 	}
 	// MakeBucketPoint makes a restore point of what the site shows now.
 	MakeBucketPoint = rpc.Method[NamedBucket, rpc.Empty]{
@@ -108,6 +108,8 @@ type RevertedBucket struct {
 	Bucket NamedBucket `json:"bucket"`
 	// Changed counts the keys that were written or deleted.
 	Changed uint64 `json:"changed"`
+	// Unheard are the sites that did not answer, and so may have writes that were not reverted.
+	Unheard []string `json:"unheard,omitempty" cbor:"unheard,omitzero"`
 }
 
 // ShareBucketRequest says whether several sites write a bucket as a matter of course, so that its clashes are not reported.

@@ -21,6 +21,7 @@ func TestAged(t *testing.T) {
 	for _, test := range []func(*testing.T){
 		TestAClashUndoesNoDeleteAndCanBeRevertedToEitherSide,
 		TestABucketThatHasLostAnObjectCanBeReverted,
+		TestARevertGoesByTheWritesOfEverySite,
 		TestABucketIsDeletedWhileASiteIsCutOff,
 		TestABucketIsMadeAgainDuringACut,
 		TestAnAbsentSiteDoesNotKeepWritesFromTheOthers,

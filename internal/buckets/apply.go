@@ -55,6 +55,11 @@ func (s *Store) submitNew(ctx context.Context, id bucket.ID, o order) error {
 	if err != nil {
 		return content.Explain(err)
 	}
+	if command := rpc.ChangeOf(ctx); command != nil { // Unlike an S3 client, it can say that it still waits after its position.
+		if err := command.Confirm(); err != nil {
+			return err
+		}
+	}
 	results, err := s.submit(ctx, id, a.position, []order{o})
 	if err != nil {
 		return err

@@ -3,17 +3,16 @@ package buckets_test
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/buckets/across"
 	"github.com/meshvault/meshvault/internal/buckets/census"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
-	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -56,10 +55,10 @@ func TestAMergeThatKeepsFailingIsLoggedAndWarnedOfUntilItSucceeds(t *testing.T) 
 		merge := a.holdSeals()
 		defer b.holdSeals()() // So only a merges.
 		m.Heal()
-		b.Eventually("a to have the data", func() (has bool) {
-			b.View(func(r kv.Reader) { has = across.Standing(r, b.Catalog, id, time.Now()).Behind[a.Catalog.Site] == 0 })
-			return has
-		})
+		b.Eventually("a to have the data", func() bool { return slices.Contains(b.entry(b.head().Seal).Sites, a.Catalog.Site) })
+		if b.lagOf(a) == 0 {
+			t.Error("a site that has yet to merge is not behind")
+		}
 		if said := a.bucketWarnings(); said != "" {
 			t.Errorf("before any failure the status says %q", said)
 		}
@@ -77,5 +76,6 @@ func TestAMergeThatKeepsFailingIsLoggedAndWarnedOfUntilItSucceeds(t *testing.T) 
 		a.Intercept(nil)
 		a.await("theirs", "")
 		a.Eventually("the warning to end", func() bool { return a.bucketWarnings() == "" })
+		b.Eventually("a not to be behind", func() bool { return b.lagOf(a) == 0 })
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
@@ -95,5 +96,22 @@ func TestAKeeperThatReturnsToAnOldSealLosesNoneOfItsWrites(t *testing.T) {
 		m.Heal()
 		a.await("second", "2")
 		a.put("third", []byte("3"))
+	})
+}
+
+func TestAFormerKeeperServesNoOpenedPointButLetsItBeClosed(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, m := startForRules(t)
+		m.Cut(m.Sites[0], m.Sites[1])
+		a.put("k", []byte("data"))
+		opened := bucket.ID{Owner: id.Owner, Name: "opened"}
+		meshtest.Ask(a.Site, api.OpenBucketPoint, api.OpenBucketPointRequest{Point: a.keep().String(), As: opened.Name})
+		a.giveTo(b)
+		if _, err := a.getFrom(a.Follower(), opened, "k"); !errors.Is(err, s3err.AccessDenied) {
+			t.Errorf("a read gets %v", err)
+		}
+		results, err := a.Follower().Buckets.Apply(t.Context(), opened, bucket.RemoveBucket{})
+		a.must(err)
+		a.must(results[0].Err)
 	})
 }

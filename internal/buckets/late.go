@@ -60,7 +60,7 @@ func (o *order) target(id bucket.ID) (_ target, ok bool) {
 // replaces reports whether an order that succeeds leaves the same in a bucket, whatever its key held before.
 func (o *order) replaces(info bucket.Info) bool {
 	none := bucket.WriteCondition{}
-	return info.Versioning == "" && !info.ReadOnly && (o.Put != nil && o.Put.Condition == none ||
+	return info.Versioning == "" && !info.ReadOnly && (o.Put != nil && o.Put.Condition == none && o.Put.Over == "" ||
 		o.CompleteUpload != nil && o.CompleteUpload.Condition == none ||
 		o.Delete != nil && o.Delete.IfMatch == "" && !o.deletesOneVersion())
 }

@@ -87,6 +87,9 @@ func (s *Store) look(ctx context.Context, id bucket.ID, read func(*view) error) 
 	arrived := s.arrivedAt(ctx, id) // for bucket.PlanID
 	s.Group.Look(func(r kv.Reader) {
 		var v *view
+		if err = s.mustKeep(r, id.Owner); err != nil { // That holds for an opened restore point too, which a client may still close.
+			return
+		}
 		if v, err = s.open(r, id, s.Journal.View(ctx, r, id)); err == nil {
 			v.stamp.Time, v.stamp.Arrived = s.now(), arrived
 			err = read(v)

@@ -32,6 +32,11 @@ func (s *Store) mayAnswer(r kv.Reader, id bucket.ID, head *journal.Head) error {
 	return s.checkRegained(r, id, head)
 }
 
+// MayAnswer refuses while the site would refuse a client of the bucket.
+func (s *Store) MayAnswer(r kv.Reader, id bucket.ID) error {
+	return s.mayAnswer(r, id, new(journal.Load(r, id)))
+}
+
 // mustKeep refuses at a site that the placement rules do not give an owner's buckets.
 func (s *Store) mustKeep(r kv.Reader, owner string) error {
 	if err := s.Catalog.Mesh.MustKeep(r, owner); err != nil {

@@ -9,13 +9,17 @@ import (
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// firstHold is how long the first round of Replace holds writes back. Each further round may take twice as long, so that one ends it.
-const firstHold = time.Second
+// firstHold is how long the first round of Replace holds writes back. Each further round may take twice as long as the
+// last did, so that one ends it. But writes must not run out of patience.
+const firstHold, longestHold = time.Second, patience / 2
+
+var errKeepsChanging = rpc.Errorf(rpc.Conflict, "the bucket takes writes, which can't wait for as long as this takes; stop its program first")
 
 // Chooser is given a bucket's seal, which is zero if there is none, and its state.
 type Chooser func(ctx context.Context, seal record.ID, state tree.State, nodes tree.Nodes) (Next, error)
@@ -48,15 +52,27 @@ func (s *Store) Replace(ctx context.Context, id bucket.ID, choose Chooser) error
 	if s.waitsForDeletes(id) { // A try would only hold those back.
 		return errLostObjects
 	}
-	for hold := s.firstHold; ; hold *= 2 {
-		if choose, err = s.round(ctx, id, choose, hold); choose == nil || err != nil {
+	for hold := s.firstHold; ; {
+		began := time.Now()
+		next, err := s.round(ctx, id, choose, hold)
+		switch {
+		case errors.Is(err, errVoided) && time.Since(began) >= longestHold:
+			return errKeepsChanging
+		case errors.Is(err, errVoided):
+		case next == nil || err != nil:
 			return err
+		default:
+			choose = next
 		}
+		hold = min(2*max(hold, time.Since(began)), longestHold)
 		if err := s.seal(ctx, id, false); err != nil { // This leaves few to seal while writes wait.
 			return err
 		}
 	}
 }
+
+// errVoided says that a round has outlasted its hold, and that a write has made it void.
+var errVoided = errors.New("a write has overtaken the round")
 
 // round returns the next round, or nil if none is needed.
 func (s *Store) round(ctx context.Context, id bucket.ID, choose Chooser, hold time.Duration) (Chooser, error) {
@@ -80,7 +96,7 @@ func (s *Store) round(ctx context.Context, id bucket.ID, choose Chooser, hold ti
 		err = s.advance(ctx, nodes, id, &h, next)
 	}
 	if errors.Is(err, journal.ErrMoved) && !holding.Stop() {
-		return choose, nil
+		return nil, errVoided
 	}
 	if err != nil || next.CatchUp == nil {
 		return nil, err

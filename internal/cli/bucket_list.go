@@ -51,7 +51,9 @@ func printBuckets(a *app, all []api.Bucket) error {
 		if b.ReadOnly {
 			b.Name += " (read-only)"
 		}
-		if len(b.KeptAt) > 0 {
+		if b.Lost {
+			b.Name += " (lost)"
+		} else if len(b.KeptAt) > 0 {
 			b.Name += " (at " + strings.Join(b.KeptAt, ", ") + ")"
 		}
 		table.Row(b.Host, b.Name, b.Objects, text.Bytes(b.Bytes), text.Time(b.Changed), b.Clashes, cmp.Or(b.Behind.String(), "-"))

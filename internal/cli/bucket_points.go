@@ -123,7 +123,7 @@ func bucketRevertCommand(a *app) *cobra.Command {
 		Use:   "revert ID",
 		Short: "Take a bucket back to one of its restore points",
 		Long: `Make each key of a bucket show what it does in a restore point, in one step, at every site.
-Stop the bucket's program first.
+Stop the bucket's program first. A site that lacks some of its writes refuses.
 
 The state that this replaces becomes a restore point. A bucket with versioning keeps all its
 versions, and gets new ones and delete markers. Its settings and clashes stay as they are.`,
@@ -132,6 +132,9 @@ versions, and gets new ones and delete markers. Its settings and clashes stay as
 			done, err := call(cmd.Context(), a, api.RevertBucket, &api.RevertBucketRequest{Point: args[0]})
 			if err != nil {
 				return err
+			}
+			for _, site := range done.Unheard {
+				a.messages.Printf("site %s did not answer; writes that only it has are not reverted, so check the bucket once it is back", site)
 			}
 			return a.result(done, "Bucket %s of host %s shows restore point %s. That changed %s.",
 				done.Bucket.Name, done.Bucket.Host, done.ID.Short(), text.Count(done.Changed, "key"))

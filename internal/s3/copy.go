@@ -30,8 +30,10 @@ func parseCopySource(header string) (source copySource, err error) {
 // original is the version that a copy reads.
 type original struct {
 	source copySource
-	object bucket.Object
-	data   bucket.Span
+	// current is its ID, if it was read as the current version of its key.
+	current string
+	object  bucket.Object
+	data    bucket.Span
 }
 
 // openOriginal opens the source of a copy, if it meets the request's conditions. The caller releases the content.
@@ -54,6 +56,9 @@ func (r *request) openOriginal() (o original, err error) {
 			return s3err.PreconditionFailed
 		case view.Info().Versioning != "":
 			r.set("x-amz-copy-source-version-id", v.PublicID())
+		}
+		if o.source.versionID == "" || view.Info().Versioning == "" {
+			o.current = v.ID
 		}
 		o.object, o.data.Size = v.Object, v.Size
 		o.data.Content, err = view.Open(v)
@@ -106,6 +111,9 @@ func copyObject(r *request) error {
 		}
 	}
 	put.Object, put.Data = o.object, o.data
+	if o.source.bucket == r.bucket.Name && o.source.key == r.key {
+		put.Over = o.current
+	}
 	put.PlannedID = r.planID(put)
 	v, err := r.addSlow(put, put.PlannedID)
 	if err != nil {

@@ -5,8 +5,11 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets/across"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
@@ -78,6 +81,13 @@ func (s *Service) count(r kv.Reader, name catalog.DatasetName, share members.Sha
 			}
 		}
 	}
+	if record.IsSealsDataset(name.Dataset) {
+		for _, site := range share.Keepers {
+			if missing[site] == 0 && s.mayLackWrites(r, name, share, site, states) {
+				missing[site]++
+			}
+		}
+	}
 	for _, state := range states {
 		if !slices.Contains(share.Rules, state.Name) {
 			continue
@@ -89,6 +99,25 @@ func (s *Service) count(r kv.Reader, name catalog.DatasetName, share members.Sha
 			state.Surplus[site] += n
 		}
 	}
+}
+
+// mayLackWrites reports whether a keeper that has all known seals of a bucket may still not show all of its writes.
+// It may have yet to merge those, or a former keeper may have more, since that has not heard of the rule or not sealed them.
+func (s *Service) mayLackWrites(r kv.Reader, seals catalog.DatasetName, share members.Share, keeper string, states []api.PlacementState) bool {
+	name, _ := record.BucketOf(seals.Dataset)
+	id := bucket.ID{Owner: seals.Host, Name: name}
+	if across.Unmerged(r, s.Catalog, id, keeper) || !share.Keeps(s.Catalog.Site) && !new(journal.Load(r, id)).IsSealed() {
+		return true
+	}
+	mayWrite := func(site string) bool {
+		for range s.Catalog.Buckets.SealsAt(r, id.Owner, id.Name, site) {
+			return !share.Keeps(site)
+		}
+		return false
+	}
+	return slices.ContainsFunc(states, func(rule api.PlacementState) bool {
+		return slices.Contains(share.Rules, rule.Name) && slices.ContainsFunc(rule.Unaware, mayWrite)
+	})
 }
 
 // placedCopy is a snapshot under some rules.
@@ -106,13 +135,17 @@ func (c *placedCopy) stays(site string) bool {
 // copies yields a dataset's snapshots that have not been freed, newest first.
 func (s *Service) copies(r kv.Reader, name catalog.DatasetName, share members.Share) func(func(*placedCopy) bool) {
 	return func(yield func(*placedCopy) bool) {
-		newer := map[record.Job]int{}
+		newer, succeeded := map[record.Job]int{}, map[record.ID]bool{}
 		for e := range s.Catalog.Snapshots.Dataset(r, name.Host, name.Dataset) {
 			c, job := &placedCopy{Entry: e, share: &share}, e.Snapshot.Job()
 			if !e.Expired() {
-				c.due = e.Snapshot.Kind != record.KindSeal || newer[job] == 0 // A site passes older seals by.
+				// A site passes older seals by, but a later one that was made apart lacks their writes.
+				c.due = e.Snapshot.Kind != record.KindSeal || !succeeded[e.ID]
 				c.recent = newer[job] < share.Recent && !name.OfBucket() && share.Allows(e.Snapshot.Origin)
 				newer[job]++
+			}
+			for _, ancestor := range slices.Concat(e.Snapshot.Parents, e.Ancestors) {
+				succeeded[ancestor] = true
 			}
 			if !yield(c) {
 				return

@@ -27,7 +27,7 @@ func StandingElsewhere(r kv.Reader, c *catalog.Catalog, id bucket.ID, now time.T
 		for e := range c.Buckets.Seals(r, id.Owner, id.Name) {
 			if state, err := tree.StateOf(&e.Snapshot); err == nil && state.Writes.Within(has) {
 				break
-			} else if len(e.Sites) > 0 {
+			} else if len(e.Sites) > 0 || e.ID == newest.ID {
 				f.Behind[site] = max(now.Sub(e.Snapshot.Time), time.Millisecond)
 			}
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
-// A site that lists another's seal counts as having its writes, although clients see them only once it has taken that seal in.
+// Clients see another site's writes only once their site has taken in a seal with those.
 // So the leader logs the buckets for which that keeps failing, and the status warns of them.
 
 const (

@@ -2,6 +2,7 @@ package across
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
@@ -50,14 +52,24 @@ func (t *tender) settle(ctx context.Context, id bucket.ID) (waits bool, _ error)
 func (s *Service) maySupply(id bucket.ID, has record.Vector) (may bool) {
 	s.Group.Look(func(r kv.Reader) {
 		may = rebuild.IsReplaying(r)
-		for e := range s.Catalog.Buckets.Seals(r, id.Owner, id.Name) {
-			if state, err := tree.StateOf(&e.Snapshot); err == nil && !state.Writes.Within(has) && s.Buckets.MayCome(r, &e) {
-				may = true
-				return
-			}
+		for range s.sealsBeyond(r, id, has) {
+			may = true
+			break
 		}
 	})
 	return may
+}
+
+// sealsBeyond yields the seals that have more than some writes, and that the site lists or may yet get.
+func (s *Service) sealsBeyond(r kv.Reader, id bucket.ID, has record.Vector) iter.Seq[catalog.Entry] {
+	return func(yield func(catalog.Entry) bool) {
+		for e := range s.Catalog.Buckets.Seals(r, id.Owner, id.Name) {
+			state, err := tree.StateOf(&e.Snapshot)
+			if err == nil && !state.Writes.Within(has) && s.Buckets.MayCome(r, &e) && !yield(e) {
+				return
+			}
+		}
+	}
 }
 
 // hearAll reports whether this site now has all records of every other member.

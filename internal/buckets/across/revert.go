@@ -41,9 +41,13 @@ func (s *Service) revert(ctx context.Context, req *api.RevertBucketRequest) (*ap
 	}
 	name, _ := record.BucketOf(point.Snapshot.Dataset)
 	done := &api.RevertedBucket{ID: point.ID, Bucket: api.NamedBucket{Host: point.Snapshot.Host, Name: name}}
+	id := bucket.ID{Owner: done.Bucket.Host, Name: name}
+	if done.Unheard, err = s.awaitAllWrites(ctx, id); err != nil {
+		return nil, err
+	}
 	origin, release := s.Group.OriginOf(ctx)
 	defer release()
-	changed, err := consensus.CallLeader(ctx, s.Group, s.Buckets.Client, revertAtLeader, &reversion{bucket.ID{Owner: done.Bucket.Host, Name: name}, to, origin})
+	changed, err := consensus.CallLeader(ctx, s.Group, s.Buckets.Client, revertAtLeader, &reversion{id, to, origin})
 	if err != nil {
 		return nil, err
 	}
@@ -60,13 +64,18 @@ func (s *Service) revertAtLeader(ctx context.Context, req *reversion) (changed *
 		}
 		var longestLock time.Duration
 		var sealed catalog.Entry
+		var refusal error
 		s.Group.Look(func(r kv.Reader) {
 			longestLock = catalog.LongestLock(r)
 			sealed, _ = s.Catalog.Snapshots.Lookup(r, head)
+			refusal = s.Buckets.MayAnswer(r, req.Bucket)
 		})
+		if refusal != nil {
+			return buckets.Next{}, rpc.Errorf(rpc.Conflict, "site %s may lack writes to bucket %s: %v", s.Catalog.Site, req.Bucket.Name, refusal)
+		}
 		now, log := clock.Now(), record.Log(rand.Uint64())
-		reverted, writes, err := tree.Revert(ctx, nodes, state, req.To, log, now, longestLock)
-		if *changed = writes; err != nil || writes == 0 {
+		reverted, keys, err := tree.Revert(ctx, nodes, state, req.To, log, now, longestLock)
+		if *changed = keys; err != nil || reverted.Root == state.Root {
 			return buckets.Next{}, err
 		}
 		// An operator who has given up may have started the bucket's program again.

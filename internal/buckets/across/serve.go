@@ -40,6 +40,8 @@ func (s *Service) serve() {
 	api.OpenBucketPoint.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.open))
 	api.RevertBucket.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.revert))
 	consensus.ServeAtLeader(s.Group, revertAtLeader, s.revertAtLeader)
+	askWrites.Handle(s.Mux, s.serveWrites)
+	consensus.ServeAtLeader(s.Group, sealAtLeader, s.sealAtLeader)
 	askFailing.Handle(s.Mux, s.serveFailing)
 	api.MakeBucketPoint.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.makePoint))
 	api.DismissClashes.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.dismiss))

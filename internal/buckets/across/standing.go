@@ -14,14 +14,14 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// newestRead is how many of a site's newest seals stand for all that it lists. It merges what it lists at once, so one soon covers the rest.
+// newestRead is how many of a site's newest seals stand for all that it lists, beside those without a successor.
 const newestRead = 4
 
 // Figures say how a bucket stands among the sites.
 type Figures struct {
 	// Clashes counts those that have not been dismissed.
 	Clashes int
-	// Behind has, for each other member, the age of the oldest write that this site shows and that one is not known to list, or zero.
+	// Behind has, for each other member, the age of the oldest write that this site shows and that one is not known to show, or zero.
 	// A sealed write counts from its seal.
 	Behind map[string]time.Duration
 }
@@ -93,19 +93,48 @@ func oldestLacking(r kv.Reader, c *catalog.Catalog, id bucket.ID, head *journal.
 	return oldest
 }
 
-// writesAt returns the writes in the seals that a site lists, and the Order of the newest of those.
+// writesAt returns the writes that a site is known to show, and the Order of the newest seal that it lists.
+// If it lists seals that were made apart and none that has them all, it has yet to merge those, and may show either.
 func writesAt(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (has record.Vector, newest uint64) {
-	has, read := record.Vector{}, 0
-	for e := range c.Buckets.SealsAt(r, id.Owner, id.Name, site) {
-		if state, err := tree.StateOf(&e.Snapshot); err == nil && slices.Contains(e.Sites, site) {
-			has.Merge(state.Writes.Vector())
-			newest = max(newest, e.Snapshot.Order)
-		}
-		if read++; read == newestRead {
-			break
+	tips, newest := tipsAt(r, c, id, site)
+	if len(tips) == 0 {
+		return record.Vector{}, newest
+	}
+	has = tips[0]
+	for _, other := range tips[1:] {
+		for log, seq := range has {
+			has[log] = min(seq, other[log])
 		}
 	}
 	return has, newest
+}
+
+// Unmerged reports whether a site lists seals of a bucket that it has yet to merge.
+func Unmerged(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) bool {
+	tips, _ := tipsAt(r, c, id, site)
+	return len(tips) > 1
+}
+
+// tipsAt returns the writes of each seal that a site lists and that no other there covers, and the Order of the newest.
+func tipsAt(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (tips []record.Vector, newest uint64) {
+	ends := c.Snapshots.Heads(r, id.Owner, record.SealsDataset(id.Name))
+	ancestors := map[record.ID]bool{}
+	for _, e := range append(first(newestRead, c.Buckets.SealsAt(r, id.Owner, id.Name, site)), ends...) {
+		state, err := tree.StateOf(&e.Snapshot)
+		if err != nil || !slices.Contains(e.Sites, site) {
+			continue
+		}
+		newest = max(newest, e.Snapshot.Order)
+		if i := slices.IndexFunc(tips, state.Writes.Within); i >= 0 {
+			tips[i].Merge(state.Writes.Vector()) // A record names only the latest logs.
+		} else if !ancestors[e.ID] {
+			tips = append(slices.DeleteFunc(tips, state.Writes.Vector().Covers), state.Writes.Vector())
+		}
+		for _, ancestor := range e.Ancestors {
+			ancestors[ancestor] = true
+		}
+	}
+	return tips, newest
 }
 
 // ListsObjects reports whether any of the newest seals that a site lists has an object.
@@ -115,8 +144,13 @@ func ListsObjects(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) bo
 	})
 }
 
-// Awaited returns the newest seals of a bucket, at each member and in all, that have a write which this site does not show.
+// Awaited returns those of Unshown that this site has yet to fetch.
 func Awaited(r kv.Reader, c *catalog.Catalog, id bucket.ID) []catalog.Entry {
+	return slices.DeleteFunc(Unshown(r, c, id), func(e catalog.Entry) bool { return e.Listed() })
+}
+
+// Unshown returns the newest seals of a bucket, at each member and in all, that have a write which this site does not show.
+func Unshown(r kv.Reader, c *catalog.Catalog, id bucket.ID) []catalog.Entry {
 	newest, shown := first(recentSeals, c.Buckets.Seals(r, id.Owner, id.Name)), journal.Load(r, id).State
 	if len(newest) == recentSeals {
 		for _, site := range c.Mesh.Keepers(r, id.Owner) {
@@ -128,6 +162,6 @@ func Awaited(r kv.Reader, c *catalog.Catalog, id bucket.ID) []catalog.Entry {
 		state, err := tree.StateOf(&e.Snapshot)
 		covered := err == nil && state.Writes.Within(known) // Sites pass older seals by, so few list those.
 		known.Merge(state.Writes.Vector())
-		return e.Listed() || e.Expired() || covered
+		return e.Expired() || covered
 	})
 }

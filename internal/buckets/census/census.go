@@ -218,11 +218,26 @@ func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.Buckets
 				break
 			}
 			if b.Host > req.After && rpc.Caller(ctx).Sees(b.Host) {
+				c.addOwnLag(r, &b)
 				resp.Buckets = append(resp.Buckets, b)
 			}
 		}
 		return nil
 	})
+}
+
+// addOwnLag says how far this site is behind, if it shows a bucket without writes that a member has.
+func (c Census) addOwnLag(r kv.Reader, b *api.Bucket) {
+	if b.ReadOnly || len(b.KeptAt) > 0 {
+		return
+	}
+	id := bucket.ID{Owner: b.Host, Name: b.Name}
+	for _, e := range across.Unshown(r, c.Catalog, id) {
+		if !e.Lost() {
+			lag := max(clock.Now().Sub(c.awaitedSince(r, id, &e)), time.Millisecond)
+			b.Behind[c.Catalog.Site] = max(b.Behind[c.Catalog.Site], lag.Seconds())
+		}
+	}
 }
 
 // Section is the status.Section on buckets.

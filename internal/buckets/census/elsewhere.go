@@ -40,6 +40,7 @@ func (c Census) elsewhere(r kv.Reader, host string, now time.Time, deleted, comi
 		}
 		b := api.Bucket{Host: id.Owner, Name: id.Name, Changed: seal.Snapshot.Time, Awaited: [][]string{seal.Sites}, KeptAt: placed.Keepers(id.Owner)}
 		b.Objects, b.Bytes, b.Clashes, b.Behind = state.Totals.Objects, state.Totals.Bytes, standing.Clashes, api.Lags{}
+		b.Lost = seal.Lost()
 		for site, age := range standing.Behind {
 			b.Behind[site] = age.Seconds()
 		}

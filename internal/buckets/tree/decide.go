@@ -11,8 +11,14 @@ import (
 
 // Decide returns the write that a change makes to a state by S3's rules, or their refusal. The caller adds its Number and its Content.
 func (s State) Decide(ctx context.Context, src chunk.Source, stamp bucket.Stamp, longestLock time.Duration, change bucket.Change) (Write, error) {
-	v := view{stamp: stamp, info: s.Info(), items: func(key, id string) iter.Seq2[Item, error] { return s.Versions(ctx, src, key, id) }}
-	v.info.LongestLock = longestLock
+	info := s.Info()
+	info.LongestLock = longestLock
+	return s.decideAs(ctx, src, stamp, info, change)
+}
+
+// decideAs is Decide for a bucket with other settings.
+func (s State) decideAs(ctx context.Context, src chunk.Source, stamp bucket.Stamp, info bucket.Info, change bucket.Change) (Write, error) {
+	v := view{stamp: stamp, info: info, items: func(key, id string) iter.Seq2[Item, error] { return s.Versions(ctx, src, key, id) }}
 	e, err := bucket.Decide(v, change)
 	return Write{Settings: e.Settings, RemoveBucket: e.RemoveBucket, Remove: e.Remove, Add: e.Add, Relock: e.Relock, Relocked: e.Relocked}, err
 }

@@ -12,19 +12,40 @@ import (
 )
 
 // Revert returns s after the writes that make each key show the object that it has in an earlier state, or none.
-// They are the first writes of log, and follow S3's rules: a bucket with versions keeps them all. It also returns their number.
-func Revert(ctx context.Context, nodes Nodes, s, earlier State, log record.Log, now time.Time, longestLock time.Duration) (_ State, writes uint64, _ error) {
-	r := &rewriter{nodes: nodes, state: s, last: record.Dot{Log: log}, longestLock: longestLock}
+// They are the first writes of log, and follow S3's rules, but a bucket that has had versioning keeps all its versions.
+// A lock of restic is left out, since it would stop a repository whose program has long ended. It also counts the changed keys.
+func Revert(ctx context.Context, nodes Nodes, s, earlier State, log record.Log, now time.Time, longestLock time.Duration) (_ State, keys uint64, _ error) {
+	r := &rewriter{nodes: nodes, state: s, last: record.Dot{Log: log}, now: now, longestLock: longestLock}
 	err := r.eachDifference(ctx, earlier, func(has, wanted *version) error {
 		switch {
 		case isObject(wanted) && !(isObject(has) && sameObject(has, wanted)):
-			return r.put(ctx, wanted, now)
+			if stale, err := earlier.isResticLock(ctx, nodes, wanted); stale || err != nil {
+				return err
+			}
+			item := wanted.item()
+			return r.write(ctx, wanted, bucket.Put{Key: wanted.key, Object: item.Object, Began: item.LastModified()})
 		case isObject(has) && !isObject(wanted):
-			return r.write(ctx, has, now, bucket.Delete{Key: has.key})
+			return r.write(ctx, has, bucket.Delete{Key: has.key})
 		}
 		return nil
 	})
-	return r.state, r.last.Seq, err
+	if keys = r.last.Seq; err == nil && earlier.Exists() && !r.state.Exists() {
+		r.last.Seq++
+		info := earlier.Info()
+		r.waiting = []Write{{Number: r.last, Create: info.Created, Settings: &info.Settings}}
+		err = r.apply(ctx)
+	}
+	return r.state, keys, err
+}
+
+// isResticLock reports whether one of the state's objects is a lock in a repository of restic.
+func (s State) isResticLock(ctx context.Context, nodes Nodes, v *version) (bool, error) {
+	if config, is := bucket.ResticLock(v.key, int64(v.content.Size)); is {
+		for item, err := range s.Versions(ctx, nodes, config, "") {
+			return item.Key == config && !item.DeleteMarker, err
+		}
+	}
+	return false, nil
 }
 
 func isObject(v *version) bool { return v != nil && !v.DeleteMarker }
@@ -41,6 +62,7 @@ type rewriter struct {
 	nodes       Nodes
 	state       State
 	last        record.Dot
+	now         time.Time
 	longestLock time.Duration
 	// waiting are decided on state, and each is about another key.
 	waiting []Write
@@ -92,20 +114,15 @@ func currentOf(ctx context.Context, c *manifest.Cursor, key string) (*version, e
 	}
 }
 
-// put writes an object again. A lock of restic is left out, since it would stop a repository whose program has long ended.
-func (r *rewriter) put(ctx context.Context, v *version, at time.Time) error {
-	if _, isLock := bucket.ResticLock(v.key, int64(v.content.Size)); isLock {
-		return nil
-	}
-	item := v.item()
-	return r.write(ctx, v, at, bucket.Put{Key: v.key, Object: item.Object, Began: item.LastModified()})
-}
-
 // write decides a change that concerns v.
-func (r *rewriter) write(ctx context.Context, v *version, at time.Time, change bucket.Change) error {
+func (r *rewriter) write(ctx context.Context, v *version, change bucket.Change) error {
 	r.last.Seq++
-	stamp := bucket.Stamp{Time: at, Write: fmt.Sprintf("%016x%x", uint64(r.last.Log), r.last.Seq)}
-	w, err := r.state.Decide(ctx, r.nodes, stamp, r.longestLock, change)
+	stamp := bucket.Stamp{Time: r.now, Write: fmt.Sprintf("%016x%x", uint64(r.last.Log), r.last.Seq)}
+	info := r.state.Info()
+	if info.LongestLock = r.longestLock; info.Versioning != "" {
+		info.Versioning = bucket.Enabled // While it is suspended, a write would replace the null version.
+	}
+	w, err := r.state.decideAs(ctx, r.nodes, stamp, info, change)
 	if err != nil {
 		return fmt.Errorf("key %q: %w", v.key, err)
 	}

@@ -49,11 +49,17 @@ type ReadCondition struct {
 func (c ReadCondition) Check(v Version) error {
 	switch {
 	case c.IfMatch != "" && !c.IfMatch.match(v.ETag),
-		c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && v.LastModified().After(c.IfUnmodifiedSince):
+		c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && v.changedSince(c.IfUnmodifiedSince):
 		return s3err.PreconditionFailed
 	case c.IfNoneMatch != "" && c.IfNoneMatch.matchWeakly(v.ETag),
-		c.IfNoneMatch == "" && !c.IfModifiedSince.IsZero() && !v.LastModified().After(c.IfModifiedSince):
+		c.IfNoneMatch == "" && !c.IfModifiedSince.IsZero() && !v.changedSince(c.IfModifiedSince):
 		return s3err.NotModified
 	}
 	return nil
+}
+
+// changedSince reports whether a reader's date may be that of another object. After a revert or a long
+// upload, the key has had one with a date between the version's own and its write.
+func (v Version) changedSince(date time.Time) bool {
+	return v.Modified.After(date) && !v.LastModified().Equal(date)
 }

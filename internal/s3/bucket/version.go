@@ -167,12 +167,21 @@ type Put struct {
 	Began time.Time `cbor:",omitzero"`
 	// PlannedID is from PlanID.
 	PlannedID string `cbor:",omitzero"`
+	// Over, if set, is the ID of the key's current version, of which this is a copy. It would undo any write since.
+	Over string `cbor:",omitzero"`
 }
+
+var errOriginalChanged = s3err.Overloaded.Withf("The object has changed while it was being copied onto itself. Try again.")
 
 func (c Put) decide(s State) (Edit, error) {
 	lock, err := newLock(s, c.Lock)
 	if err != nil {
 		return Edit{}, err
+	}
+	if c.Over != "" {
+		if current, err := find(s, c.Key, ""); err != nil || current == nil || current.ID != c.Over {
+			return Edit{}, cmp.Or(err, errOriginalChanged)
+		}
 	}
 	edit, err := push(s, Version{Key: c.Key, ID: c.PlannedID, Object: c.Object, Lock: lock, Began: c.Began}, c.Condition)
 	edit.Data = c.Data

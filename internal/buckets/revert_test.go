@@ -1,0 +1,139 @@
+package buckets_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+// keep makes a restore point, and holds it.
+func (s site) keep() record.ID {
+	meshtest.Ask(s.Site, api.MakeBucketPoint, named)
+	points := s.points()
+	point := points[len(points)-1].ID
+	meshtest.Ask(s.Site, api.Hold, api.IDs{IDs: []record.ID{point}})
+	return point
+}
+
+func (s site) revert(point record.ID) (*api.RevertedBucket, error) {
+	return api.RevertBucket.Call(s.t.Context(), s.Admin, s.Follower().Addr, &api.RevertBucketRequest{Point: point.String()})
+}
+
+func TestARevertGoesByTheWritesOfEverySite(t *testing.T) {
+	for name, c := range map[string]struct {
+		lags         func(b site)
+		cut, refused bool
+	}{
+		"the attack's last write is not sealed": {lags: func(b site) { b.makeManySeals() }},
+		"the attack's data is on its way":       {lags: site.sendNoData, refused: true},
+		"the attacked site is cut off":          {lags: func(site) {}, cut: true},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			a, m := start(t, 2, bucket.Settings{})
+			b := a.other(1)
+			a.put("k", []byte("good"))
+			point := a.keep()
+			b.await("k", "good")
+			if c.lags(b); c.cut {
+				m.Cut(m.Sites[0], m.Sites[1])
+			}
+			b.put("k", noise(1, 10_000))
+			switch done, err := a.revert(point); {
+			case c.refused:
+				if rpc.CodeOf(err) != rpc.Conflict {
+					t.Errorf("the revert gives %+v, %v", done, err)
+				}
+			case err != nil || slices.Contains(done.Unheard, b.Catalog.Site) != c.cut:
+				t.Errorf("the revert gives %+v, %v", done, err)
+			case !c.cut:
+				b.await("k", "good")
+			}
+		})
+	}
+}
+
+func TestASlowReplacementBesideWritesEndsOrIsRefused(t *testing.T) {
+	for takes, ends := range map[time.Duration]bool{10 * time.Second: true, time.Minute: false} {
+		virtual.Run(t, takes.String(), func(t *testing.T) {
+			s, _ := start(t, 1, bucket.Settings{})
+			outcome, began := make(chan error, 1), time.Now()
+			slow := func(ctx context.Context, _ record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
+				time.Sleep(takes)
+				return withForeignWrite(ctx, state, nodes, "theirs")
+			}
+			go func() { outcome <- s.Lead().Buckets.Replace(t.Context(), id, slow) }()
+			for ; len(outcome) == 0; time.Sleep(time.Second) {
+				s.put("k", nil)
+			}
+			if err := <-outcome; (err == nil) != ends || time.Since(began) > 3*takes {
+				t.Errorf("after %v it gives %v", time.Since(began), err)
+			}
+		})
+	}
+}
+
+func TestARevertLeavesOutOnlyTheLocksOfARepository(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		lock := "/locks/" + strings.Repeat("a", 64)
+		for _, key := range []string{"restic/config", "restic" + lock, "other" + lock} {
+			s.apply(putOf(key, "etag"))
+		}
+		point := s.keep()
+		s.apply(bucket.Delete{Key: "restic" + lock})
+		s.apply(bucket.Delete{Key: "other" + lock})
+		if _, err := s.revert(point); err != nil || s.etagOf("restic"+lock) != "" || s.etagOf("other"+lock) == "" {
+			t.Errorf("restic's lock is %q, and the other object %q: %v", s.etagOf("restic"+lock), s.etagOf("other"+lock), err)
+		}
+	})
+}
+
+func TestARevertKeepsTheNullVersionAndIsAChangeForDates(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{Versioning: bucket.Enabled})
+		s.apply(putOf("k", "good"))
+		point := s.keep()
+		s.apply(bucket.SetVersioning{Versioning: bucket.Suspended})
+		time.Sleep(2 * time.Second)
+		ruined := s.apply(putOf("k", "ruined")).Add
+		time.Sleep(2 * time.Second)
+		_, err := s.revert(point)
+		s.must(err)
+		s.must(s.Follower().Buckets.Read(t.Context(), id, func(v bucket.View) error {
+			if null, err := bucket.Lookup(v, "k", bucket.NullID); null.ETag != "ruined" {
+				t.Errorf("the null version is %+v: %v", null, err)
+			}
+			good, err := bucket.Lookup(v, "k", "")
+			for date, want := range map[time.Time]error{ruined.LastModified(): nil, good.LastModified(): s3err.NotModified} {
+				if got := (bucket.ReadCondition{IfModifiedSince: date}).Check(good); !errors.Is(got, want) {
+					t.Errorf("a reader with the date %v gets %v", date, got)
+				}
+			}
+			return err
+		}))
+	})
+}
+
+func TestARevertToAnEmptyPointBringsTheBucketBack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		point := s.keep()
+		s.apply(bucket.RemoveBucket{})
+		_, err := s.revert(point)
+		s.must(err)
+		s.put("k", nil)
+	})
+}
