@@ -341,3 +341,25 @@ func TestALateRevertUndoesALaterWriteOnlyIfItsOperatorStillWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOpenThatWasGivenUpBringsNoBucketBack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		s.awaitFormat()
+		req := &api.OpenBucketPointRequest{Point: s.keep().String(), As: "opened"}
+		ctx, giveUp := context.WithCancel(t.Context())
+		ended := make(chan struct{})
+		s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+			if call.Path == api.OpenBucketPoint.Path {
+				defer close(ended)
+				giveUp() // The connection stays open for a moment, so the node takes the operator to be there.
+			}
+			return handle()
+		})
+		_, _ = api.OpenBucketPoint.Call(ctx, s.Admin, s.Follower().Addr, req) // The bucket shows what came of it.
+		<-ended
+		if _, err := s.getFrom(s.Follower(), bucket.ID{Owner: id.Owner, Name: req.As}, "k"); !errors.Is(err, s3err.NoSuchBucket) {
+			t.Errorf("a read gets %v", err)
+		}
+	})
+}

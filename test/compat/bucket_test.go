@@ -49,9 +49,17 @@ type bucket struct {
 }
 
 func newBucket(t *testing.T, name string, nodes ...*mesh.Node) *bucket {
+	b := newClient(t, "s3-"+nodes[0].Site.Name, name, nodes...)
+	_, err := b.CreateBucket(t.Context(), &sdk.CreateBucketInput{Bucket: b.name})
+	harness.Check(t, err)
+	return b
+}
+
+// newClient returns a host's bucket, which need not exist.
+func newClient(t *testing.T, host, name string, nodes ...*mesh.Node) *bucket {
 	var key s3load.Key
 	site := nodes[0].Site
-	harness.Check(t, site.Ask(t.Context(), &key, "bucket", "key", "--host", "s3-"+site.Name))
+	harness.Check(t, site.Ask(t.Context(), &key, "bucket", "key", "--host", host))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(key.CA))
 	b := &bucket{t: t, name: &name, last: time.Now()}
@@ -76,8 +84,6 @@ func newBucket(t *testing.T, name string, nodes ...*mesh.Node) *bucket {
 			return aws.Credentials{AccessKeyID: key.AccessKey, SecretAccessKey: key.SecretKey}, nil
 		}),
 	})
-	_, err := b.CreateBucket(t.Context(), &sdk.CreateBucketInput{Bucket: b.name})
-	harness.Check(t, err)
 	return b
 }
 
