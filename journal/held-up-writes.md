@@ -28,6 +28,11 @@ The proof of life is the next try. It comes on a new connection, and so ends no 
 
 I first meant to rank a doubtful write by the earliest time at which it may have been sent. A living client with a clock that is a second slow would then lose to its own earlier write at another site. So the rank moves back only by the delay that is certain.
 
+A tester broke the first version in two ways:
+
+- A connection's first request had waited out a cut, so its client's clock counted as six seconds slow, and a later request that was held up for four looked new. A wrong clock is now believed only after two dates that agree.
+- rclone at 40 kB/s pauses before every read. Its whole upload counted as one silence, and another host's deletes made the leader forget both the key and the refusal, so no try passed. Only the body's last bytes count now, and each bucket has a memory of its own.
+
 ## What it costs, and what is left
 
 A request that came in good time costs two readings of the clock for each read of its body. A living client gets one 503 if its request looks held up and its key has just changed, or the site has just had an election.

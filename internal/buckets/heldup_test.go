@@ -72,6 +72,15 @@ func TestAWriteThatTheNetworkHasHeldUpUndoesNoLaterOne(t *testing.T) {
 		"a put at another site":       {remove, there(putOf("k", "later")), s3err.Rebuilding, "later"},
 		"a delete at another site":    {putOf("k", "late"), there(remove), s3err.Rebuilding, ""},
 		"a put and an election":       {remove, func(s site) { s.apply(putOf("k", "later")); s.elect() }, s3err.Rebuilding, "later"},
+		"a flood of another bucket": {putOf("k", "late"), func(s site) {
+			other, n := bucket.ID{Owner: "other", Name: id.Name}, s.Lead().Buckets
+			n.RememberLittle()
+			s.must(n.Create(s.t.Context(), other, bucket.Settings{}))
+			for i := range 8 {
+				_, err := n.Apply(s.t.Context(), other, bucket.Delete{Key: fmt.Sprint(i)})
+				s.must(err)
+			}
+		}, nil, "late"},
 		"a put that is forgotten": {remove, func(s site) {
 			s.apply(putOf("k", "later"))
 			s.Lead().Buckets.RememberLittle()

@@ -35,8 +35,6 @@ type target struct {
 	bucket      bucket.ID
 	key, upload string
 	part        int
-	// refusedBody is set only in the name of a refusal, which has a mark too. It is the ETag of the refused bytes.
-	refusedBody string
 }
 
 func (t target) object() object {
@@ -173,6 +171,7 @@ func (r *referee) note(o *order, at position, info bucket.Info, made bucket.Edit
 		r.draft.NoteTraceless(t.inState())
 	}
 	m := mark{changed: at.Number, at: r.term.age()}
+	r.term.past.noteChange(r.id, m.at)
 	if at.Number == 0 || at.Term != r.term.id {
 		m.changed = r.term.numbered.Add(1)
 	} else if o.replaces(info) {

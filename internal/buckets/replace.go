@@ -119,8 +119,10 @@ func (s *Store) advance(ctx context.Context, nodes *nodes, id bucket.ID, h *jour
 		Replaces: !next.SameWrites, OrBeside: next.CatchUp != nil,
 	}
 	if t := s.term.Load(); t != nil && step.Replaces {
-		t.merges.begin(id, h.State.Writes.Vector())
-		defer s.Group.Look(func(r kv.Reader) { t.merges.end(id, datedWrites{t.age(), journal.Load(r, id).State.Writes.Vector()}) })
+		t.past.beginMerge(id, h.State.Writes.Vector())
+		defer s.Group.Look(func(r kv.Reader) {
+			t.past.endMerge(id, datedWrites{t.age(), journal.Load(r, id).State.Writes.Vector()})
+		})
 	}
 	switch step.Arrivals, err = s.arrivals(ctx, nodes, id, next); {
 	case err != nil:

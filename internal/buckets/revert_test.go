@@ -37,7 +37,7 @@ func TestARevertGoesByTheWritesOfEverySite(t *testing.T) {
 		lags         func(b site)
 		cut, refused bool
 	}{
-		"the attack's last write is not sealed": {lags: func(b site) { b.makeManySeals() }},
+		"the attack's last write is not sealed": {lags: func(b site) { time.AfterFunc(3*time.Second, b.holdSeals()) }},
 		"the attack's data is on its way":       {lags: site.sendNoData, refused: true},
 		"the attacked site is cut off":          {lags: func(site) {}, cut: true},
 	} {

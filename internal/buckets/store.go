@@ -91,7 +91,7 @@ type term struct {
 	// numbered is the last number that a position has been given.
 	numbered atomic.Uint64
 	marks    marks
-	merges   merges
+	past     past
 	turns    turns
 	// numbering keeps the turns in the order of their numbers.
 	numbering sync.Mutex

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -23,28 +24,42 @@ const (
 
 // Connection is what the handler remembers of the requests on one connection. The zero value has had none.
 type Connection struct {
-	// lag is the shortest time from a request's date to its arrival, if dated. The client's clock is behind by that, or by up to a second less.
+	// lag is the shortest time from a request's date to its arrival, if dated.
 	lag   time.Duration
 	dated bool
+	// trusted says that the client's clock is behind by lag, or by up to a second less. One old date may
+	// only have been held up, so that takes a right clock or two dates that agree.
+	trusted bool
 }
+
+// note takes the lag of a request.
+func (c *Connection) note(lag time.Duration) {
+	agrees := c.dated && (lag-c.lag).Abs() < time.Second
+	if !c.dated || lag < c.lag {
+		c.lag, c.dated, c.trusted = lag, true, false
+	}
+	c.trusted = c.trusted || agrees || isRight(c.lag)
+}
+
+// isRight reports whether a lag is that of a request which came at once, from a client with a right clock.
+func isRight(lag time.Duration) bool { return lag >= 0 && lag < time.Second }
 
 // delayOf judges a request whose header has arrived now, on a connection that has awaited it since idle.
 func (c *Connection) delayOf(claim *sigv4.Claim, idle, now time.Time) (d delay) {
 	sentAfter := idle
 	if !claim.Presigned() { // The date of a URL says nothing of when it was sent.
+		lag := now.Sub(claim.Signed())
+		defer c.note(lag)
 		// The client's clock is behind by between least and most. It counts as right until its dates show otherwise.
-		lag, least, most := now.Sub(claim.Signed()), time.Duration(0), time.Duration(0)
-		if c.dated {
-			if shortest := min(c.lag, lag); shortest < 0 || shortest >= time.Second {
-				least, most = shortest-time.Second, shortest
+		var least, most time.Duration
+		if c.trusted {
+			if !isRight(c.lag) {
+				least, most = c.lag-time.Second, c.lag
 			}
-			if signed := claim.Signed().Add(least); signed.After(idle) {
+			if signed := claim.Signed().Add(least); signed.After(idle) && lag >= least {
 				sentAfter = signed
 			}
 			d.sure = max(min(lag-c.lag-time.Second, now.Sub(idle)), 0)
-		}
-		if !c.dated || lag < c.lag {
-			c.lag, c.dated = lag, true
 		}
 		if lag >= least && lag <= most+dateSlack {
 			return delay{}
@@ -85,32 +100,30 @@ func (d delay) after(encoded string, arrived time.Time) delay {
 	return d
 }
 
-// silence is the first long pause near the present end of a body. The zero value is none.
+// silence finds the first long pause near the present end of a body. The zero value has had none.
 type silence struct {
-	began time.Time
-	// since counts the bytes after the last long pause.
-	since int
+	// These are when the first began in the last stretch of tailBytes, and in the present one, which has had so many bytes.
+	last, present time.Time
+	bytes         int
 }
 
 // note takes a read of n bytes that began at some time.
 func (s *silence) note(began time.Time, n int) {
-	if time.Since(began) > quickestGiveUp {
-		if s.since = 0; s.began.IsZero() {
-			s.began = began
-		}
+	if s.present.IsZero() && time.Since(began) > quickestGiveUp {
+		s.present = began
 	}
-	if s.since += n; s.since > tailBytes {
-		*s = silence{}
+	if s.bytes += n; s.bytes > tailBytes {
+		*s = silence{last: s.present}
 	}
 }
 
 // with returns the delay of a request whose body has ended now.
 func (d delay) with(body silence) bucket.Delay {
-	switch {
+	switch began := cmp.Or(body.last, body.present); {
 	case !d.left.IsZero():
 		return bucket.Delay{Left: d.left, Sure: d.sure}
-	case !body.began.IsZero():
-		return bucket.Delay{Left: body.began.Add(quickestGiveUp), Sure: time.Since(body.began), InBody: true}
+	case !began.IsZero():
+		return bucket.Delay{Left: began.Add(quickestGiveUp), Sure: time.Since(began), InBody: true}
 	}
 	return bucket.Delay{}
 }

@@ -39,6 +39,8 @@ func TestARequestIsInDoubtOnlyIfItMayHaveBeenHeldUp(t *testing.T) {
 	for name, c := range map[string]struct {
 		// The connection is idle before the request is signed, which is then held up. Its body pauses before the last bytes.
 		slow, idle, held, pause time.Duration
+		// heldBefore is for how long the connection's only earlier request was held up. Otherwise it has had two.
+		heldBefore              time.Duration
 		last                    int
 		first, presigned, doubt bool
 	}{
@@ -53,6 +55,7 @@ func TestARequestIsInDoubtOnlyIfItMayHaveBeenHeldUp(t *testing.T) {
 		"held up with a fast clock":        {idle: minute, held: 3 * second, slow: -5 * minute, doubt: true},
 		"held up on a new connection":      {first: true, held: 3 * second, doubt: true},
 		"the same, with a fast clock":      {first: true, held: 3 * second, slow: -5 * minute, doubt: true},
+		"held up less than the one before": {heldBefore: 6 * second, held: 4 * second, doubt: true},
 		"the end of a body is held up":     {pause: second, last: 10, doubt: true},
 		"a body that pauses long before":   {pause: second, last: 1 << 20},
 		"a body that waits for round trip": {pause: second / 4, last: 10},
@@ -84,7 +87,10 @@ func TestARequestIsInDoubtOnlyIfItMayHaveBeenHeldUp(t *testing.T) {
 				}
 				awaited = time.Now()
 			}
-			if send("/backups", 0, nil, 0); c.first {
+			if send("/backups", c.heldBefore, nil, 0); c.heldBefore == 0 {
+				send("/backups/earlier", 0, nil, 0)
+			}
+			if c.first {
 				connection = &s3.Connection{}
 			}
 			time.Sleep(c.idle)
