@@ -1,6 +1,9 @@
 package api
 
-import "github.com/meshvault/meshvault/internal/rpc"
+import (
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+)
 
 // SeedKey gives an administrator the key with which data travels between sites on disks.
 var SeedKey = rpc.Method[SeedKeyRequest, SeedKeyResponse]{
@@ -37,12 +40,21 @@ var SeedOmitted = rpc.Method[SeedOmittedRequest, Omitted]{
 type SeedOmittedRequest struct {
 	For string
 	All bool
+	// Each asks for Omitted.Each.
+	Each bool `cbor:"Each?,omitzero"`
 }
 
 // Omitted is what an export leaves out. Each of Sites has some of it.
 type Omitted struct {
-	Snapshots uint64   `json:"snapshots"`
-	Sites     []string `json:"sites"`
+	Snapshots uint64            `json:"snapshots"`
+	Sites     []string          `json:"sites"`
+	Each      []OmittedSnapshot `json:"-" cbor:"Each,omitzero"`
+}
+
+// OmittedSnapshot is one of those, and the third sites that have it.
+type OmittedSnapshot struct {
+	ID    record.ID
+	Sites []string
 }
 
 // SeedSet is the disks of one export.

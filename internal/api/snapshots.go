@@ -45,6 +45,8 @@ type SnapshotInfo struct {
 	Only []string `cbor:",omitzero"`
 	// Elsewhere means that the site lacks it, and by the placement rules will not fetch it.
 	Elsewhere bool `cbor:",omitzero"`
+	// Leaving means that the site is about to drop its copy. A new reader prefers a keeper, since its pin would hold that up.
+	Leaving bool `cbor:",omitzero"`
 	// Undecided means that it may or may not have the Paths of the request that it answers.
 	Undecided bool `cbor:",omitzero"`
 }
@@ -67,6 +69,8 @@ type SnapshotsRequest struct {
 	Anywhere bool `cbor:"Anywhere?,omitzero"`
 	// Coming includes those in any mesh.
 	Coming bool `cbor:"Coming?,omitzero"`
+	// NameComing makes OthersAmong count in any mesh.
+	NameComing bool `cbor:"NameComing?,omitzero"`
 	// OthersAmong, unless nil, asks for the Others of the datasets that it covers, on the first page.
 	OthersAmong *LatestRequest `cbor:"OthersAmong?,omitzero"`
 }

@@ -44,6 +44,8 @@ type TestRestore struct {
 	Omitted uint64 `json:"omitted,omitempty"`
 	// Problem is empty if the test passed.
 	Problem string `json:"problem,omitempty"`
+	// AtOthers says that the Problem is only that other sites have the snapshot, and this one does not. No such result is stored.
+	AtOthers bool `json:"-" cbor:"AtOthers,omitzero" format:"7"`
 }
 
 // TestRecord is what is kept of a dataset's test restores. Either may be nil.

@@ -38,9 +38,9 @@ func (n *snapshotFilter) listHereOrEverywhere(ctx context.Context, req api.Lates
 	return found, err
 }
 
-// readable is how find and mount list: all that any site keeps, unless the user has chosen one.
+// readable is how a command lists what it will read: all that any site has, unless the user has chosen one.
 func (a *app) readable(others *api.Others) listing {
-	return listing{anywhere: a.siteName == "", others: others}
+	return listing{anywhere: a.siteName == "", coming: a.siteName == "", nameComing: true, others: others}
 }
 
 // listEverywhere joins the lists of all sites. A snapshot's Sites are those that have just listed it. It warns of each site that gave no whole list.
@@ -103,7 +103,7 @@ func (n *snapshotFilter) listEverywhere(ctx context.Context, req api.LatestReque
 }
 
 // listersFirst returns the sites from which to read a snapshot that a site has described. Those that list it come first, and that site
-// before the others. The rest follow, since a copy may be dropped for one that another site has got since.
+// before the others, unless it is about to drop its copy. The rest follow, since a copy may be dropped for one that another site has got since.
 func (a *app) listersFirst(site *client.Site, info *api.SnapshotInfo) []*client.Site {
 	if a.offline != nil {
 		return []*client.Site{site}
@@ -120,6 +120,9 @@ func (a *app) listersFirst(site *client.Site, info *api.SnapshotInfo) []*client.
 		} else {
 			rest = append(rest, other)
 		}
+	}
+	if info.Leaving && len(listers) > 1 && listers[0] == site {
+		listers = append(listers[1:], site)
 	}
 	return choose.Inside(info, append(listers, rest...))
 }

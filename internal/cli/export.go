@@ -69,7 +69,7 @@ If the snapshots of some jobs can't be had, the others are written, and the exit
 			return err
 		}
 		if selects {
-			found, site, err := c.selection(cmd.Context(), false)
+			found, site, err := c.selection(cmd.Context(), a.siteName == "")
 			if missed = found.Err(); err != nil || len(found.Sure) == 0 {
 				return cmp.Or(err, missed)
 			}

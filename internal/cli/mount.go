@@ -75,7 +75,7 @@ type mountWarnings struct{ share, undecided sync.Once }
 func (n *snapshotFilter) listForMount(ctx context.Context, site *client.Site, req api.LatestRequest, pins *fetch.Pins, warned *mountWarnings) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		var others api.Others
-		found, err := n.list(ctx, site, req, n.readable(&others))
+		found, err := n.list(ctx, site, req, listing{anywhere: n.siteName == "", others: &others})
 		if err != nil {
 			yield(api.SnapshotInfo{}, err)
 			return

@@ -63,7 +63,7 @@ func seedExportCommand(a *app) *cobra.Command {
 		Long: `Export writes the data of every snapshot that a site doesn't list, encrypted, onto one or
 more disks at once. Run again with the same folders, it writes only what they don't hold yet.
 A site that is rebuilding can't tell what another lacks, so it is passed over. One that is
-behind can't write what it has yet to fetch: the result counts those snapshots, and says where they are.
+behind, or keeps only a share, can't write all: the result counts what the disks still lack, and says where that is.
 
 A site that is out of contact may have lost its data. Its backlog is written first, and
 then, as far as the disks have room, all that it last said that it had.`,
@@ -85,10 +85,11 @@ then, as far as the disks have room, all that it last said that it had.`,
 					return err
 				}
 				// This comes first, since the export may miss a snapshot that arrives meanwhile.
-				omitted, err = client.Call(cmd.Context(), site, api.SeedOmitted, &api.SeedOmittedRequest{For: export.For, All: export.All || unheard && !backlog})
-				if err != nil {
+				ask := &api.SeedOmittedRequest{For: export.For, All: export.All || unheard && !backlog, Each: true}
+				if omitted, err = client.Call(cmd.Context(), site, api.SeedOmitted, ask); err != nil {
 					return err
 				}
+				omitted = seed.StillOmitted(omitted, export.Dirs, ask.All)
 				export.From, export.Tally, whole = site, tally, export.All || !unheard
 				if err = export.Run(cmd.Context()); err == nil && !whole && !backlog {
 					whole, err = a.exportTheRest(cmd.Context(), export)
@@ -103,7 +104,7 @@ then, as far as the disks have room, all that it last said that it had.`,
 			}
 			if omitted.Snapshots > 0 {
 				summary.Omitted = omitted
-				a.messages.Printf("warning: the disks lack %s that %s had yet to fetch; repeat this with the same folders once it has, or at %s",
+				a.messages.Printf("warning: the disks lack %s that %s does not have; repeat this with the same folders at %s",
 					text.Count(omitted.Snapshots, "snapshot"), summary.Site, strings.Join(omitted.Sites, ", "))
 			}
 			if summary.BacklogOnly = !whole; !whole {

@@ -91,7 +91,8 @@ type listing struct {
 	// complete has a site that is rebuilding refuse, and anywhere has it include what only other sites list.
 	complete, anywhere bool
 	// coming has it include those in a mesh without placement rules too.
-	coming bool
+	// nameComing has it name their sites in others instead.
+	coming, nameComing bool
 	// others, unless nil, is set to what the list leaves out.
 	others *api.Others
 }
@@ -99,7 +100,8 @@ type listing struct {
 // list returns the snapshots at a site that match req. Those of a bucket match only if req names their dataset, or n.buckets is set.
 func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest, how listing) (choose.Selection, error) {
 	ask := api.SnapshotsRequest{
-		Host: req.Host, Dataset: req.Dataset, Paths: req.Paths, Buckets: n.buckets, Complete: how.complete, Anywhere: how.anywhere, Coming: how.coming,
+		Host: req.Host, Dataset: req.Dataset, Paths: req.Paths, Buckets: n.buckets, Complete: how.complete, Anywhere: how.anywhere,
+		Coming: how.coming, NameComing: how.nameComing,
 	}
 	if len(req.Paths) > 0 && req.Host != "" && n.offline == nil && failover.RecallFence(n.loaded, req.Host).Check(site.Name) != nil {
 		ask.Paths = nil // They only save the site some sending.

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/text"
@@ -29,12 +32,15 @@ and then read only a sample of a large snapshot. --every is for a mesh's adminis
 			if req.Host == "" && cmd.Flags().Changed("every") {
 				return scheduleTestRestores(cmd, a, every)
 			}
-			results, err := call(cmd.Context(), a, api.TestRestoreNow, &req)
-			if err == nil {
-				err = printTestRestores(a, *results)
+			if err := refuseEmpty(cmd.Flags(), "host", "dataset"); err != nil {
+				return err
 			}
-			if err == nil && slices.ContainsFunc(*results, func(t api.TestRestore) bool { return t.Problem != "" }) {
-				return fmt.Errorf("a snapshot of %s can't be restored at %s", req.Host, (*results)[0].Site)
+			results, err := a.testRestore(cmd.Context(), &req)
+			if err == nil {
+				err = printTestRestores(a, results)
+			}
+			if at := slices.IndexFunc(results, func(t api.TestRestore) bool { return t.Problem != "" }); err == nil && at >= 0 {
+				return fmt.Errorf("a snapshot of %s can't be restored at %s", req.Host, results[at].Site)
 			}
 			return err
 		},
@@ -47,6 +53,37 @@ and then read only a sample of a large snapshot. --every is for a mesh's adminis
 	cmd.MarkFlagsMutuallyExclusive("host", "every")
 	cmd.MarkFlagsMutuallyExclusive("dataset", "every")
 	return cmd
+}
+
+// testRestore tests at the first site that will, and then at the others what that one does not have.
+func (a *app) testRestore(ctx context.Context, req *api.TestRestoreRequest) (results []api.TestRestore, _ error) {
+	var others []*client.Site
+	err := a.failover("").Run(ctx, func(sites []*client.Site) error {
+		resp, err := client.Call(ctx, sites[0], api.TestRestoreNow, req)
+		if err == nil {
+			results, others = *resp, sites[1:]
+		}
+		return err
+	})
+	for _, site := range others {
+		for i := range results {
+			if !results[i].AtOthers {
+				continue
+			}
+			resp, err := client.Call(ctx, site, api.TestRestoreNow, &api.TestRestoreRequest{Host: req.Host, Dataset: results[i].Dataset})
+			if errors.Is(err, client.ErrUnreachable) {
+				break
+			} else if err != nil { // The result still says where the snapshot is.
+				continue
+			}
+			for _, tested := range *resp {
+				if at := slices.IndexFunc(results, func(t api.TestRestore) bool { return t.Snapshot == tested.Snapshot && t.AtOthers }); at >= 0 {
+					results[at] = tested
+				}
+			}
+		}
+	}
+	return results, cmp.Or(err, ctx.Err())
 }
 
 func scheduleTestRestores(cmd *cobra.Command, a *app, every config.Duration) error {

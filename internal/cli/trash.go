@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -22,6 +23,9 @@ func trashCommand(a *app) *cobra.Command {
 		Short: "List the expired snapshots that have not been freed",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := refuseEmpty(cmd.Flags(), "host", "dataset"); err != nil {
+				return err
+			}
 			all, err := listTrash(cmd.Context(), a, filter)
 			if err != nil {
 				return err
@@ -45,6 +49,10 @@ func listTrash(ctx context.Context, a *app, filter api.SnapshotsRequest) (all []
 		all, err = site.Trash(ctx, filter)
 		return err
 	})
+	slices.SortFunc(all, func(a, b api.Trashed) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset), a.Time.Compare(b.Time), a.ID.Compare(b.ID))
+	})
+	all = slices.CompactFunc(all, func(a, b api.Trashed) bool { return a.ID == b.ID }) // A node of release 0.6 may repeat some.
 	return slices.DeleteFunc(all, func(t api.Trashed) bool { return !among.Covers(t.Host, t.Dataset) }), err
 }
 

@@ -77,6 +77,7 @@ func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.Commit
 	if err := f.mustBeInside(req.Host); err != nil {
 		return nil, err
 	}
+	f.joinCentralJob(req)
 	outcome, err := f.Ingest.Commit(ctx, req, func() error { return f.ClaimName(ctx, req.Host) })
 	if err != nil {
 		return nil, err

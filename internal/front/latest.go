@@ -71,7 +71,7 @@ func (f *front) findLatestOf(ctx context.Context, found *latest.Choice) (*api.La
 		}
 		if e := found.Listed; e != nil {
 			resp.Listed = new(f.describe(r, *e))
-			resp.Listed.Cloned = found.Cloned(e)
+			resp.Listed.Cloned, resp.Listed.Leaving = found.Cloned(e), f.leaving(r)(e)
 			addLives(e)
 			if e.Expired() { // Standing in is a life that no other site's trash ends.
 				resp.Lives = append(resp.Lives, api.Life{Of: e.ID})

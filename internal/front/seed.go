@@ -49,7 +49,9 @@ func (f *front) seedOmitted(ctx context.Context, req *api.SeedOmittedRequest) (*
 				if len(third) == 0 || req.For != "" && !keeps(e.Snapshot.Host) || had && !req.All || e.Expired() && !f.Catalog.Snapshots.HasHad(r, req.For, e.ID) {
 					continue
 				}
-				omitted.Snapshots++
+				if omitted.Snapshots++; req.Each {
+					omitted.Each = append(omitted.Each, api.OmittedSnapshot{ID: e.ID, Sites: third})
+				}
 				for _, site := range third {
 					holders[site] = true
 				}

@@ -30,6 +30,21 @@ func (f *front) describeUnder(r kv.Reader, e catalog.Entry, share members.Share)
 	}
 }
 
+// leaving returns a function that says whether the site is about to drop a copy, and is quick for the same dataset again.
+func (f *front) leaving(r kv.Reader) func(*catalog.Entry) bool {
+	ruled, last, due := catalog.Ruled(r), catalog.DatasetName{}, map[record.ID]bool{}
+	return func(e *catalog.Entry) bool {
+		if name := (catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset}); ruled && e.Listed() && name != last {
+			last = name
+			clear(due)
+			for _, id := range f.Catalog.Surplus.Due(r, name) {
+				due[id] = true
+			}
+		}
+		return due[e.ID]
+	}
+}
+
 // describeID returns nil if the catalog does not know the snapshot.
 func (f *front) describeID(id record.ID) (info *api.SnapshotInfo) {
 	f.Group.View(func(r kv.Reader, _ consensus.Position) {
@@ -64,8 +79,8 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 		}
 		keeps := f.Catalog.Snapshots.Keeping(r, req.KeptBy)
 		entries, buckets := f.Catalog.Snapshots.Visible, req.Buckets || req.Dataset != ""
-		ruled, shareOf := members.EverRuled(r), f.shares(r)
-		if ruled {
+		ruled, shareOf, leaving := members.EverRuled(r), f.shares(r), f.leaving(r)
+		if ruled || req.Coming {
 			page.Sites = f.Catalog.Mesh.Addresses(r)
 		}
 		if req.Complete && !req.Anywhere && req.OthersAmong == nil && len(req.After) == 0 {
@@ -75,7 +90,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 		}
 		if req.Coming || ruled && req.Anywhere {
 			entries = f.Catalog.Snapshots.Anywhere
-		} else if among := req.OthersAmong; ruled && among != nil && len(req.After) == 0 {
+		} else if among := req.OthersAmong; (ruled || req.NameComing) && among != nil && len(req.After) == 0 {
 			among.Host = host
 			page.Others = f.others(ctx, r, among, buckets)
 		}
@@ -86,7 +101,9 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 			if e.Snapshot.OfBucket() && !buckets || len(req.Paths) > 0 && !wanted.MayMatch(&e.Snapshot) {
 				continue
 			}
-			if full := page.add(f.describeUnder(r, e, shareOf(e.Snapshot.Host))); full {
+			info := f.describeUnder(r, e, shareOf(e.Snapshot.Host))
+			info.Leaving = leaving(&e)
+			if full := page.add(info); full {
 				page.Next = e.Cursor()
 				break
 			}
@@ -127,6 +144,7 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 			return rpc.Errorf(rpc.NotFound, "%w; %s", err, caveat)
 		}
 		resp.Snapshot = f.describe(r, chosen)
+		resp.Snapshot.Leaving = f.leaving(r)(&chosen)
 		return err
 	})
 }

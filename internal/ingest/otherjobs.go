@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/sources"
 	"github.com/meshvault/meshvault/internal/recent"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -33,21 +33,18 @@ func (in *Service) otherJobs(ctx context.Context, req *api.BeginRequest) (jobs [
 	defer cancel()
 	size := 0
 	for _, s := range in.newestOfOtherJobs(req) {
-		sources := s.Paths
-		if s.Abridged() && len(s.Paths) == 1 {
-			paths, err := manifest.Sources(ctx, in.Store.Lenient.Nodes(), s.Root, string(s.Paths[0]))
-			if err != nil {
-				continue
-			}
-			sources = nil
-			for _, path := range paths {
-				sources = append(sources, []byte(path))
-			}
+		list, err := sources.Of(ctx, in.Store.Lenient.Nodes(), s)
+		if err != nil || !list.Exact {
+			continue
 		}
-		if size += totalLength(sources); size > maxOtherBytes {
+		var paths [][]byte
+		for _, path := range list.Paths {
+			paths = append(paths, []byte(path))
+		}
+		if size += totalLength(paths); size > maxOtherBytes {
 			break
 		}
-		jobs = append(jobs, api.JobSources{Job: s.Job(), Sources: sources})
+		jobs = append(jobs, api.JobSources{Job: s.Job(), Sources: paths})
 	}
 	return jobs
 }

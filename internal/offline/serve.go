@@ -34,6 +34,7 @@ func (s *Site) handle(mux *rpc.Mux) {
 	answer(mux, api.End, rpc.Empty{})
 	answer(mux, api.AwaitVerdict, record.Verdict{})
 	answer(mux, api.Completeness, api.Caveat{})
+	answer(mux, api.Report, api.ReportResponse{HostReport: api.HostReport{Incomplete: "only a running site knows which hosts are expected"}})
 	answer(mux, api.Ahead, api.ReadResponse{})
 	answer(mux, api.Prepare, api.PrepareResponse{})
 }

@@ -314,7 +314,7 @@ func TestNoCommandPassesOffABranchsShareAsTheWhole(t *testing.T) {
 	p.contains(p.roams(0, "export", "--host", "web", "--to", t.TempDir(), "--json"), ids...)
 	p.refused(p.branch, "does not keep host web", "hurry", ids[0])
 	p.refused(p.a, "only "+strings.ReplaceAll(names(p.a, p.b), ",", ", "), "backup", p.source, "--host", "web", "--wait-for", "3")
-	p.backup(p.branch, "--wait-for", "3")
+	copied := p.backup(p.branch, "--wait-for", "3")
 	p.eventually("a report without findings", func() bool { return len(p.findings(p.branch)) == 0 })
 	p.contains(p.signIn(p.Profile).ask(http.StatusOK, http.MethodGet, at(p.branch.Nodes[0], "/dataset?host=web&name=default")), "kept elsewhere")
 
@@ -327,6 +327,8 @@ func TestNoCommandPassesOffABranchsShareAsTheWhole(t *testing.T) {
 	for _, profile := range []string{p.Profile, filepath.Join(p.source, "..", "web.profile")} { // A host reads the manifests itself.
 		p.contains(p.roams(1, "find", "needle", "--profile", profile), "in "+own[:8], "could not be searched")
 	}
+	p.contains(p.roams(0, "test-restore", "--host", "web"), own[:8])
+	p.run(p.branch, "forget", own, copied)
 	p.contains(p.roams(10, "test-restore", "--host", "web"), "does not keep")
 }
 

@@ -3,7 +3,9 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 	"github.com/meshvault/meshvault/test/lab/proc"
@@ -27,6 +30,8 @@ type twin struct {
 // twinKind says how a twin differs from the plain mesh.
 type twinKind struct {
 	rule, fence, central bool
+	// backlog says that the first site has heard of the snapshots, and has yet to fetch them.
+	backlog bool
 	// down is how many of the two other sites are stopped. With both, a command may refuse.
 	down int
 }
@@ -44,6 +49,13 @@ func startTwin(t *testing.T, kind twinKind) twin {
 	w.check(os.MkdirAll(filepath.Join(w.source, "pay"), 0o700))
 	for _, name := range []string{"share.txt", "pay/march.txt", "pay/open.tmp"} {
 		w.check(os.WriteFile(filepath.Join(w.source, name), []byte(name), 0o600))
+	}
+	if kind.backlog {
+		w.check(os.WriteFile(filepath.Join(w.source, "pay", "large"), fenced{placed: tw.placed}.noise(32<<20, ""), 0o600))
+		w.run(tw.branch, "limit", "set", tw.branch.Name, "100kbit")
+		for _, site := range []*mesh.Site{tw.a, tw.b} {
+			w.eventually("the limit to arrive", func() bool { return strings.Contains(string(w.run(site, "limit", "list")), tw.branch.Name) })
+		}
 	}
 	if kind.central {
 		w.enrolAgent(tw.a, "web")
@@ -82,7 +94,7 @@ func (tw twin) awaitKnown(kind twinKind) {
 			return row.Snapshot.String() == tw.ids["pay2"] && slices.Contains(row.Sites, tw.a.Name) && slices.Contains(row.Sites, tw.b.Name)
 		})
 	})
-	if !kind.rule && !kind.fence {
+	if !kind.rule && !kind.fence && !kind.backlog {
 		tw.awaitExactly(tw.branch, slices.Collect(maps.Values(tw.ids))...)
 	}
 }
@@ -98,7 +110,8 @@ func (tw twin) answer(output []byte) string {
 	return strings.Join(slices.Sorted(slices.Values(labels)), " ")
 }
 
-// twinRow is a command line, in which SRV, PAY and DIR stand for folders, and the snapshots that its output names in the plain mesh.
+// twinRow is a command line, in which SRV, PAY and DIR stand for folders and OLD for an ID.
+// want is the snapshots that its output names in the plain mesh, or else all of that output.
 type twinRow struct{ line, want string }
 
 // twinRows run in this order, and the last ones change things.
@@ -111,22 +124,75 @@ var twinRows = []twinRow{
 	{"restore latest --host web --path SRV --target DIR --json", "old"},
 	{"restore latest:PAY --host web --target DIR --json", "pay2"},
 	{"restore-hosts * --path PAY --target DIR --json", "pay2"},
+	{"ls latest:PAY --host web --json", "pay1 pay2"}, // It names its parent too.
+	{"diff OLD latest --host web --json", "old pay2"},
+	{"dump latest:PAY/march.txt --host web --path SRV", "pay/march.txt"},
+	{"test-restore --host web --dataset files --json", "pay2"},
+	{"report --all --json", "pay2"},
 	{"forget --host web --path SRV --dry-run", "old"},
 	{"forget --host web --path SRV/share.txt --dry-run", ""},
 	{"lock --host web --path PAY --latest 1 --for 1h --yes --json", "pay2"},
 	{"hold --host * --last-good --path PAY --json", "pay2"},
 	{"hold --remove --host web --path PAY --yes --json", "pay2"},
 	{"forget --host web --path SRV --yes --json", "old"},
+	{"forget OLD --json", "old"},
 	{"trash --host web", "old"},
+	{"find --host web --trash share.txt", "old"},
+	{"undelete OLD --json", "old"},
 }
 
 func (tw twin) ask(line string) proc.Result {
-	folders := strings.NewReplacer("SRV", tw.source, "PAY", filepath.Join(tw.source, "pay"), "DIR", tw.t.TempDir())
+	folders := strings.NewReplacer("SRV", tw.source, "PAY", filepath.Join(tw.source, "pay"), "DIR", tw.t.TempDir(), "OLD", tw.ids["old"])
 	args := strings.Fields(line)
 	for i := range args {
 		args[i] = folders.Replace(args[i])
 	}
 	return tw.anywhere(tw.branch, args...)
+}
+
+// expect demands the plain mesh's answer, apart from two differences that are meant.
+func (tw twin) expect(kind twinKind, row twinRow) {
+	said, want := tw.ask(row.line), row.want
+	got := cmp.Or(tw.answer(said.Stdout), string(said.Stdout))
+	fails, mayFail := want == "", false
+	switch command, _, _ := strings.Cut(row.line, " "); {
+	case command == "report": // A site that is down is a finding.
+		mayFail = true
+	case command == "test-restore" && !kind.central: // Without a central job, the old path is a job of its own.
+		want = "old " + want
+	case kind.backlog && strings.HasPrefix(row.line, "forget --host"): // It ends only what the site lists, and says where the rest is.
+		want, fails = "", true
+		tw.contains(string(said.Stderr), "has yet to fetch", tw.a.Name)
+	}
+	if got != want || (said.Exit != 0) != fails && !mayFail {
+		tw.t.Errorf("`%s` exits %d and answers %.300q, not %q: %s", row.line, said.Exit, got, want, said.Stderr)
+	}
+}
+
+// notInTheTable says why a command has no row.
+var notInTheTable = map[string]string{
+	"it chooses no snapshots": "agent audit backup completion credential disk enrol expect help host init job kit limit node operator " +
+		"placement quota serve site token up version",
+	"it is about one site's own data or work":            "check gc hurry runs seed status usage",
+	"it runs until it is stopped, and has its own tests": "console image mount",
+	"it goes by all of the catalog, and takes no paths":  "bucket policy",
+}
+
+func TestEveryCommandIsInTheTableOfTwins(t *testing.T) {
+	t.Parallel()
+	known := strings.Fields(strings.Join(slices.Collect(maps.Values(notInTheTable)), " "))
+	for _, row := range twinRows {
+		known = append(known, strings.Fields(row.line)[0])
+	}
+	var commands strings.Builder
+	if cli.Run(t.Context(), []string{"__complete", ""}, nil, &commands, io.Discard); !strings.Contains(commands.String(), "forget\t") {
+		t.Fatalf("the commands are %q", commands.String())
+	}
+	for line := range strings.Lines(commands.String()) {
+		if name, _, isCommand := strings.Cut(line, "\t"); isCommand && !slices.Contains(known, name) {
+			t.Errorf("%s has no row in twinRows, and no reason in notInTheTable", name)
+		}
+	}
 }
 
 func TestEveryCommandMeansTheSameSnapshotsInEveryTwin(t *testing.T) {
@@ -135,6 +201,7 @@ func TestEveryCommandMeansTheSameSnapshotsInEveryTwin(t *testing.T) {
 		"plain":                  {},
 		"a rule":                 {rule: true},
 		"a fence":                {fence: true},
+		"a backlog":              {backlog: true},
 		"a central job":          {central: true},
 		"a fenced central job":   {fence: true, central: true},
 		"a fence, a keeper down": {fence: true, down: 1},
@@ -142,9 +209,7 @@ func TestEveryCommandMeansTheSameSnapshotsInEveryTwin(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tw := startTwin(t, kind)
 			for _, row := range twinRows {
-				if said := tw.ask(row.line); tw.answer(said.Stdout) != row.want || (said.Exit == 0) != (row.want != "") {
-					t.Errorf("`%s` exits %d and names %q, not %q: %s", row.line, said.Exit, tw.answer(said.Stdout), row.want, said.Stderr)
-				}
+				tw.expect(kind, row)
 			}
 		})
 	}
@@ -204,4 +269,12 @@ func TestOptionsThatWouldNotNarrowAChangeAreRefused(t *testing.T) {
 	}
 	w.refused(w.Sites[0], "--dataset does not narrow", "forget", id, "--dataset", "other")
 	w.awaitExactly(w.Sites[0], id)
+}
+
+func TestSnapshotsTellsTheJobsOfAFencedHostApart(t *testing.T) {
+	tw := startTwin(t, twinKind{fence: true})
+	var list []struct{ Job string }
+	if tw.check(tw.a.Ask(tw.ctx, &list, "snapshots")); len(list) != 3 || list[0].Job == list[1].Job || list[1].Job != list[2].Job {
+		t.Errorf("the jobs are %v", list)
+	}
 }

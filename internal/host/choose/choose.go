@@ -125,6 +125,9 @@ func (c *Chooser) chooseByID(ctx context.Context, prefix, folder string, among a
 		case !strings.HasPrefix(resp.Snapshot.ID.String(), prefix):
 			return fmt.Errorf("site %s answered with another snapshot, %s", sites[0].Name, resp.Snapshot.ID.Short())
 		}
+		if resp.Snapshot.Leaving {
+			sites = keeperFirst(ctx, &resp.Snapshot, sites)
+		}
 		s := Open(resp.Snapshot, folder, sites, c.warn)
 		switch match, err := (&api.Matcher{LatestRequest: &among}).Look(ctx, s.Src, &s.Snapshot); {
 		case err != nil:
@@ -145,6 +148,24 @@ func (c *Chooser) chooseByID(ctx context.Context, prefix, folder string, among a
 		}
 	}
 	return found, err
+}
+
+// keeperPatience is how long a site gets to say that it lists a snapshot that can be read elsewhere too.
+const keeperPatience = 3 * time.Second
+
+// keeperFirst puts a site that will keep a snapshot before the first, which is about to drop it. Without such an answer the order stays.
+func keeperFirst(ctx context.Context, info *api.SnapshotInfo, sites []*client.Site) []*client.Site {
+	for i, site := range sites {
+		if i == 0 || !slices.Contains(info.Sites, site.Name) {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, keeperPatience)
+		resp, err := site.Resolve(asking, api.ResolveRequest{Spec: info.ID.String()})
+		if cancel(); err == nil && !resp.Snapshot.Leaving {
+			return slices.Concat(sites[i:i+1], sites[:i], sites[i+1:])
+		}
+	}
+	return sites
 }
 
 // Widen opens the connections for reading much from a distant site.

@@ -65,13 +65,16 @@ func Find(ctx context.Context, sites []*client.Site, others Others, req api.Late
 	return best.Listed, all.nearestWith(best.Listed.ID), nil
 }
 
-// nearestWith returns the sites that list a snapshot, and then the others. Among those the nearest come first, and else the order stays.
+// nearestWith returns the sites that list a snapshot, and then the others. Among those the nearest come first, unless
+// it is about to drop its copy, and else the order stays.
 func (all replies) nearestWith(id record.ID) []*client.Site {
 	sites, cost := make([]*client.Site, len(all)), map[*client.Site]time.Duration{}
 	for i, r := range all {
 		sites[i], cost[r.site] = r.site, r.site.Distance()
 		if r.LatestResponse == nil || r.Listed == nil || r.Listed.ID != id {
 			cost[r.site] += time.Hour
+		} else if r.Listed.Leaving {
+			cost[r.site] += time.Minute
 		}
 	}
 	slices.SortStableFunc(sites, func(a, b *client.Site) int { return cmp.Compare(cost[a], cost[b]) })

@@ -14,6 +14,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
@@ -41,6 +42,8 @@ type Export struct {
 	Tally   *Tally
 
 	*shipment
+	// planned are the snapshots that this run has taken.
+	planned []record.ID
 }
 
 type datasetName struct{ host, dataset string }
@@ -58,12 +61,15 @@ func (e *Export) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, e.names.close()) }()
-	e.mayMiss = true
+	e.mayMiss, e.planned = true, nil
 	writers, err := e.openDisks(ctx)
 	if err != nil {
 		return err
 	}
-	return e.write(ctx, writers, e.plan)
+	if err := e.write(ctx, writers, e.plan); err != nil {
+		return err
+	}
+	return e.noteWhole(writers)
 }
 
 // openDisks labels the new disks, and learns what the others hold.
@@ -182,6 +188,7 @@ func (e *Export) planDataset(ctx context.Context, dataset []api.SnapshotInfo, st
 			} else if err != nil {
 				return err
 			}
+			e.planned = append(e.planned, info.ID)
 		}
 		e.bases[name] = info.Snapshot.Root
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,6 +42,8 @@ type shipment struct {
 	old *oldChunks
 	// mayMiss lets it go on without a snapshot that the site has dropped or freed meanwhile.
 	mayMiss bool
+	// lostSome says that it has.
+	lostSome atomic.Bool
 }
 
 // reader is fetch.Pins, or oneSite.
@@ -61,6 +64,7 @@ func (s *shipment) misses(id record.ID, err error) bool {
 	if !s.mayMiss || rpc.CodeOf(err) != rpc.NotFound {
 		return false
 	}
+	s.lostSome.Store(true)
 	s.tally.Gone.Store(id, true)
 	return true
 }

@@ -261,7 +261,7 @@ func (e *Expiry) catchUp(ctx context.Context, sites []string) []string {
 // trash waits for one of the given sites.
 func (e *Expiry) expects(sites []string) (expected bool) {
 	e.config.Group.Look(func(r kv.Reader) {
-		for t := range e.config.Catalog.Trash.All(r, e.config.Trash, nil) {
+		for t := range e.config.Catalog.Trash.All(r, e.config.Trash) {
 			if (t.Obstacle == "" || t.Obstacle == catalog.NotSynced) &&
 				slices.ContainsFunc(t.WaitingFor, func(site string) bool { return slices.Contains(sites, site) }) {
 				expected = true

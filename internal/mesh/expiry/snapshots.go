@@ -173,7 +173,7 @@ func (e *Expiry) trash(ctx context.Context, req *api.SnapshotsRequest) (*api.Tra
 	}
 	resp := &api.TrashResponse{}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
-		for t := range e.config.Catalog.Trash.All(r, e.config.Trash, req.After) {
+		for t := range e.config.Catalog.Trash.After(r, e.config.Trash, req.After) {
 			if req.Host != "" && req.Host != t.Snapshot.Host || req.Dataset != "" && req.Dataset != t.Snapshot.Dataset || !rpc.Caller(ctx).Sees(t.Snapshot.Host) {
 				continue
 			}
@@ -243,7 +243,7 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 		asked[id] = true
 	}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
-		for t := range c.Trash.All(r, 0, nil) {
+		for t := range c.Trash.All(r, 0) {
 			if asked[t.ID] && !t.Released {
 				t.Obstacle = cmp.Or(t.Obstacle, "its state has changed since this command began")
 				resp.Kept = append(resp.Kept, describe(t))

@@ -37,7 +37,7 @@ func TestNoForgetLowersTheFloor(t *testing.T) {
 			pass(day)
 		}
 		left := func() (nights []int) {
-			for e := range s.Trash.All(s.Disk, week, nil) {
+			for e := range s.Trash.All(s.Disk, week) {
 				if e.Obstacle == catalog.Floor {
 					nights = append(nights, slices.Index(ids, e.ID))
 				}
@@ -89,7 +89,7 @@ func TestAForgottenJobDoesNotUnravelFromItsEnd(t *testing.T) {
 			pass(week)
 		}
 		newest := 0
-		for e := range s.Trash.All(s.Disk, week, nil) {
+		for e := range s.Trash.All(s.Disk, week) {
 			if e.Obstacle == catalog.Floor {
 				newest = max(newest, slices.Index(ids, e.ID))
 			}
@@ -117,7 +117,7 @@ func TestBackupsThatAreEachForgottenLeaveOneAWeek(t *testing.T) {
 		s.Trash.Release(s.Disk, s.Trash.Due(s.Disk, week), week)
 	}
 	var left []int
-	for e := range s.Trash.All(s.Disk, week, nil) {
+	for e := range s.Trash.All(s.Disk, week) {
 		if e.Obstacle == catalog.Floor {
 			left = append(left, slices.Index(ids, e.ID))
 		}
@@ -169,7 +169,7 @@ func (f *forgetful) forget(from, to int) {
 
 // needed returns the nights that stay in the trash for the floor.
 func (f *forgetful) needed() (nights []int) {
-	for e := range f.Trash.All(f.Disk, week, nil) {
+	for e := range f.Trash.All(f.Disk, week) {
 		if e.Obstacle == catalog.Floor {
 			nights = append(nights, slices.Index(f.ids, e.ID))
 		}

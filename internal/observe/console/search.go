@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -15,12 +16,17 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 // A page of a search ends with the dataset in which it has folderRows matches, or has taken searchTime.
 const searchTime = 5 * time.Second
 
 type searchPage struct {
+	// unheld counts the datasets with snapshots that only holders have.
+	unheld  int
+	holders []string
+
 	Query, Hosts string
 	// Older includes all snapshots, also in the trash, and not only each dataset's newest.
 	Older bool
@@ -72,13 +78,22 @@ func (c *console) search(v *visit) error {
 			break
 		}
 	}
+	if p.unheld > 0 {
+		p.Problems = append(p.Problems, fmt.Sprintf("This site lacks snapshots of %s, which were not searched. Use `meshvault find`, or the console of %s.",
+			text.Count(p.unheld, "dataset"), strings.Join(p.holders, " or ")))
+	}
 	return c.render(v, http.StatusOK, "find", "Files", p)
 }
 
 func (c *console) searchDataset(ctx context.Context, p *searchPage, name catalog.DatasetName) error {
 	var todo []*catalog.Entry
+	noted := false
 	c.Group.Look(func(r kv.Reader) {
 		for e := range c.Catalog.Snapshots.Dataset(r, name.Host, name.Dataset) {
+			if e.AtOthers() && !noted {
+				noted, p.unheld = true, p.unheld+1
+				p.holders = slices.Compact(slices.Sorted(slices.Values(append(p.holders, e.Sites...))))
+			}
 			if e.Visible() || e.Listed() && p.Older {
 				if todo = append(todo, &e); !p.Older {
 					break

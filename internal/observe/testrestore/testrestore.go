@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -105,7 +106,10 @@ func (t *Tester) testNow(ctx context.Context, req *api.TestRestoreRequest) (*[]a
 			}
 		}
 	})
-	if notKept != nil {
+	listsAny := func(jobs []catalog.Entry) bool {
+		return slices.ContainsFunc(jobs, func(e catalog.Entry) bool { return e.Listed() })
+	}
+	if notKept != nil && !slices.ContainsFunc(datasets, listsAny) {
 		return nil, notKept
 	}
 	if len(datasets) == 0 {
@@ -136,7 +140,7 @@ func (t *Tester) test(ctx context.Context, jobs []catalog.Entry, budget uint64) 
 			return nil, err
 		}
 		results = append(results, result)
-		if onItsWay(*e) {
+		if result.AtOthers {
 			awaited = true
 		} else if result.Problem != "" {
 			recorded := withoutPath(result)
@@ -164,8 +168,7 @@ func (t *Tester) read(ctx context.Context, e *catalog.Entry, budget uint64) (api
 		result.Problem = "no site has the whole of it"
 		return result, nil
 	case !e.Listed():
-		result.Problem = "it is whole only at " + strings.Join(e.Sites, ", ")
-		return result, nil
+		return atOthers(result, e), nil
 	}
 	read := reading{chunks: t.Chunks, share: float64(budget) / float64(max(s.Bytes, 1))}
 	err := read.tree(store.Expecting(ctx, s.Root), s.Root) // A miss has the site hide the snapshot and fetch it again.
@@ -174,13 +177,26 @@ func (t *Tester) read(ctx context.Context, e *catalog.Entry, budget uint64) (api
 	if !found {
 		return result, err
 	}
-	result.Problem, err = fmt.Sprintf("%.500s", damage), nil
-	t.Group.Look(func(r kv.Reader) {
-		if now, known := t.Catalog.Lookup(r, e.ID); !known || now.Expired() {
-			err = rpc.Errorf(rpc.Conflict, "snapshot %s expired while it was being tested", e.ID.Short())
-		}
-	})
-	return result, err
+	var now catalog.Entry
+	t.Group.Look(func(r kv.Reader) { now, _ = t.Catalog.Lookup(r, e.ID) })
+	return afterMiss(result, damage, &now)
+}
+
+// afterMiss returns the result of a read that has missed something, given the snapshot's state by then. A copy that has gone is not damaged.
+func afterMiss(result api.TestRestore, damage damageError, now *catalog.Entry) (api.TestRestore, error) {
+	switch {
+	case now.State == catalog.StateUnknown || now.Expired():
+		return result, rpc.Errorf(rpc.Conflict, "snapshot %s expired while it was being tested", result.Snapshot.Short())
+	case now.Elsewhere() && now.AtOthers():
+		return atOthers(result, now), nil
+	}
+	result.Problem = fmt.Sprintf("%.500s", damage)
+	return result, nil
+}
+
+func atOthers(result api.TestRestore, e *catalog.Entry) api.TestRestore {
+	result.Problem, result.AtOthers = "it is whole only at "+strings.Join(e.Sites, ", "), true
+	return result
 }
 
 // damageError says what a restore would have missed. It quotes the path, which withoutPath goes by.

@@ -311,7 +311,7 @@ var faults = []action{
 		}
 	}},
 	{100, func(w *world, s *site) {
-		if t, ok := pick(w, slices.Collect(s.Trash.All(s.disk, s.trash, nil))); ok {
+		if t, ok := pick(w, slices.Collect(s.Trash.All(s.disk, s.trash))); ok {
 			_ = w.revive(s, t.ID, false)
 		}
 	}},

@@ -37,7 +37,7 @@ func TestACoveredSealIsNotFetchedAndSkipsTheTrash(t *testing.T) {
 		t.Helper()
 		for _, s := range []*catalogtest.Site{a, b, c} {
 			catalogtest.Talk(a, b, c)
-			if trash := slices.Collect(s.Trash.All(s.Disk, time.Hour, nil)); len(trash) > 0 {
+			if trash := slices.Collect(s.Trash.All(s.Disk, time.Hour)); len(trash) > 0 {
 				t.Errorf("site %s has a seal in its trash", s.Site)
 			}
 			s.Trash.Release(s.Disk, s.Trash.Due(s.Disk, time.Hour), time.Hour)

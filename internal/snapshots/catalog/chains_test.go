@@ -90,7 +90,7 @@ func TestTheWorkOnAHistoryGrowsNoFasterThanItsLength(t *testing.T) {
 						site.Trash.Release(tx, due, 0)
 					}
 				}
-				count("listing the trash", func(tx kv.Tx) { _ = slices.Collect(a.Trash.All(tx, 0, nil)) })
+				count("listing the trash", func(tx kv.Tx) { _ = slices.Collect(a.Trash.All(tx, 0)) })
 				count("looking for stranded snapshots", func(tx kv.Tx) { a.Retrials.Stranded(tx) })
 				count("releasing", func(tx kv.Tx) { release(a, tx) })
 				for _, other := range []locker{b, third} {

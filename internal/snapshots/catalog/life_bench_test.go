@@ -114,7 +114,7 @@ func BenchmarkLife(b *testing.B) {
 	}
 	group.Look(func(r kv.Reader) {
 		if counts := a.Snapshots.Counts(r); counts.Trashed != 0 || counts.Visible != hosts*(nights-expired) {
-			for t := range a.Trash.All(r, 0, nil) {
+			for t := range a.Trash.All(r, 0) {
 				b.Fatalf("the site ends with %+v, since %q and it waits for %v", counts, t.Obstacle, t.WaitingFor)
 			}
 		}

@@ -191,7 +191,7 @@ func TestNoSiteEndsAnothersLock(t *testing.T) {
 	b.reads(10, 10)
 	b.forgets(id, true)
 	talk()
-	if trash := slices.Collect(a.Trash.All(a.Disk, 0, nil)); a.empties(id) || trash[0].Obstacle != catalog.Locked {
+	if trash := slices.Collect(a.Trash.All(a.Disk, 0)); a.empties(id) || trash[0].Obstacle != catalog.Locked {
 		t.Fatalf("its trash had %+v", trash)
 	}
 	if a.reads(10, 10); !a.empties(id) {

@@ -258,7 +258,7 @@ func (w *world) judgeAgreement() {
 				}
 			}
 		}
-		for t := range s.Trash.All(s.disk, s.trash, nil) {
+		for t := range s.Trash.All(s.disk, s.trash) {
 			if t.Snapshot.Host != policyHost {
 				w.violate("%s never frees %s: it waits for %v (%s)", s.Site, t.ID.Short(), t.WaitingFor, t.Obstacle)
 			}

@@ -17,7 +17,7 @@ func (sn *Snapshots) HasHad(r kv.Reader, site string, id record.ID) bool {
 func (tr *Trash) HadBy(r kv.Reader, site string, position []byte) iter.Seq[Trashed] {
 	return func(yield func(Trashed) bool) {
 		keeps := tr.snapshots.Keeping(r, site)
-		for t := range tr.All(r, 0, position) {
+		for t := range tr.After(r, 0, position) {
 			if t.Listed() && t.Undeletable && keeps(t.Snapshot.Host) && tr.snapshots.HasHad(r, site, t.ID) && !yield(t) {
 				return
 			}

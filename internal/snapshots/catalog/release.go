@@ -369,35 +369,44 @@ type Trashed struct {
 	Obstacle Obstacle
 	// Left is the rest of this site's trash period.
 	Left time.Duration
-	// Position is where Trash continues after this snapshot.
+	// Position is where After continues after this snapshot.
 	Position []byte
 }
 
-// All yields the expired snapshots that have not been freed, given the
-// site's trash period, after a position that is empty at first.
-func (tr *Trash) All(r kv.Reader, trash time.Duration, position []byte) iter.Seq[Trashed] {
-	return func(yield func(Trashed) bool) {
-		now, view, agreed := table.LoadState(r), tr.viewer(r), tr.Mesh.Agreement(r)
+// All yields the expired snapshots that have not been freed, given the site's trash period.
+func (tr *Trash) All(r kv.Reader, trash time.Duration) iter.Seq[Trashed] {
+	return tr.describe(r, trash, func(yield func(*stored) bool) {
 		for _, index := range []table.Table{table.ReleasedIndex, table.TrashIndex} {
-			for k, id := range index.Key().AllAfter(r, position) {
-				s := load(r, record.ID(id))
-				if !s.trashed() || s.Lives[0].Born != table.LastDot(k) {
-					continue
-				}
-				t := Trashed{Entry: view.entry(s), WaitingFor: tr.waitingForAll(agreed, &now, s), Position: k}
-				for i := range s.Lives {
-					l := &s.Lives[i]
-					if !l.releasedBy(tr.Site) {
-						t.Left = max(t.Left, trashLeft(&now, l, trash), guestLeft(r, &now, s.id, trash))
-						t.Obstacle = cmp.Or(t.Obstacle, tr.holdback(view, &now, s, l, trash))
-					}
-				}
-				if t.Obstacle == Floor {
-					t.Left = 0 // The period that it has now need not be its last.
-				}
-				if !yield(t) {
+			for k, id := range index.Key().All(r) {
+				if s := load(r, record.ID(id)); s.Lives[0].Born == table.LastDot(k) && !yield(s) {
 					return
 				}
+			}
+		}
+	})
+}
+
+// describe yields those of some snapshots that are in the trash.
+func (tr *Trash) describe(r kv.Reader, trash time.Duration, snapshots iter.Seq[*stored]) iter.Seq[Trashed] {
+	return func(yield func(Trashed) bool) {
+		now, view, agreed := table.LoadState(r), tr.viewer(r), tr.Mesh.Agreement(r)
+		for s := range snapshots {
+			if !s.trashed() {
+				continue
+			}
+			t := Trashed{Entry: view.entry(s), WaitingFor: tr.waitingForAll(agreed, &now, s), Position: append([]byte{positionMark}, s.id[:]...)}
+			for i := range s.Lives {
+				l := &s.Lives[i]
+				if !l.releasedBy(tr.Site) {
+					t.Left = max(t.Left, trashLeft(&now, l, trash), guestLeft(r, &now, s.id, trash))
+					t.Obstacle = cmp.Or(t.Obstacle, tr.holdback(view, &now, s, l, trash))
+				}
+			}
+			if t.Obstacle == Floor {
+				t.Left = 0 // The period that it has now need not be its last.
+			}
+			if !yield(t) {
+				return
 			}
 		}
 	}

@@ -173,7 +173,7 @@ func (tr *Trash) Tallies(r kv.Reader) iter.Seq[Tally] {
 		return slices.Values(tallies)
 	}
 	return func(yield func(Tally) bool) {
-		for t := range tr.All(r, 0, nil) {
+		for t := range tr.All(r, 0) {
 			if !yield(tallyOf(&t.Entry, t.WaitingFor, total{Snapshots: 1, Bytes: t.Snapshot.Bytes})) {
 				return
 			}

@@ -139,7 +139,7 @@ func (m *marker) leaveNewcomers(r kv.Reader, c *cohort) {
 // the first to mark are those that its sites hold back.
 func (m *marker) cohorts(r kv.Reader) []*cohort {
 	unexpired, bySites, waiting := &cohort{mark: kept, bases: map[record.ID]chunk.Name{}}, map[string]*cohort{}, map[record.ID]*cohort{}
-	for t := range m.Catalog.Trash.All(r, 0, nil) {
+	for t := range m.Catalog.Trash.All(r, 0) {
 		key := strings.Join(t.WaitingFor, "\x00")
 		if bySites[key] == nil {
 			bySites[key] = &cohort{mark: trashed, waitingFor: t.WaitingFor}

@@ -92,12 +92,12 @@ func (c *Catalog) load(ctx context.Context, prefixes ...string) error {
 
 // Snapshots yields every snapshot that the site had not freed, by ID. One that is Expired was in the trash. One that is
 // not Listed was on its way from another site. It is whole if the site listed it in its last seconds, which only its chunks can show.
-// One that the site had hidden for its damage counts as Listed.
+// One that the site had hidden for its damage counts as Listed, and a copy that it had dropped does not.
 func (c *Catalog) Snapshots() iter.Seq[catalog.Entry] {
 	return func(yield func(catalog.Entry) bool) {
 		all := c.queries()
 		for e := range all.Roots(&c.rows) {
-			if !e.Listed() && all.Withdrawn(&c.rows, e.ID) {
+			if !e.Listed() && !e.Elsewhere() && all.Withdrawn(&c.rows, e.ID) {
 				e.State = e.WithListed(true)
 			}
 			if !yield(e) {

@@ -22,7 +22,7 @@ func CheckTallies(c *catalog.Catalog, r kv.Reader) error {
 	for _, t := range slices.AppendSeq(slices.Collect(c.Tallies.Unlisted(r)), c.Trash.Tallies(r)) {
 		add(kept, t)
 	}
-	all := slices.Collect(c.Trash.All(r, 0, nil))
+	all := slices.Collect(c.Trash.All(r, 0))
 	for e := range c.Snapshots.Unlisted(r, 0) {
 		all = append(all, catalog.Trashed{Entry: e})
 	}
