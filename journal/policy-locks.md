@@ -33,6 +33,10 @@ Testing "is it expired?" as the commit arrives is not enough, because the expiry
 | Lock it once all sites have acknowledged the start | It can be forgotten for as long as any site is away. |
 | Each site enforces the lock at once, and records it once all have acknowledged | Every expiry that was made apart has arrived by then. If there is one, the site drops the lock. |
 
+That date let a backup escape: a clock that was two hours slow dated it before the start, and it stayed forgotten. From format 7 on, the lock brings the snapshot back whatever its date.
+Allowing for the difference that sites measure when they meet was rejected, since the clock may have been put right by then. The wait for acknowledgements stays, because it protects a policy that was set after an unnoticed rollback.
+The price: what a cut-off site really did forget before the policy was set comes back too, for the lock's length.
+
 ## Replays
 
 A replay judges nothing again, except by a policy that the site itself has set and still remembers, since it may be the only one that has it.

@@ -69,10 +69,11 @@ const MaxIDs = 10_000
 // IDs names snapshots.
 type IDs struct {
 	IDs []record.ID `json:"ids"`
-	// Lives, unless empty, are their commits, undeletes and holds as Identify found them. Forget and Unhold are refused if there is a later one,
+	// Lives, unless empty, are their commits, undeletes and holds as Identify found them, or from format 7 on the last of those in each log.
+	// Forget and Unhold are refused if there is a later one,
 	// and EmptyTrash keeps that snapshot.
 	Lives []record.Dot `json:"-" cbor:"Lives,omitempty"`
-	// Reason says why they are held. Only the audit log keeps it.
+	// Reason says why they are held, and which holds Unhold removes.
 	Reason string `json:"reason,omitempty" cbor:"Reason,omitzero" format:"6"`
 }
 
@@ -84,10 +85,17 @@ type Kept struct {
 	Lost []record.ID
 	// Coming are the same, if a site's old machines or a retired site that is running have them. They are not among Lost.
 	Coming []record.ID
+	// Released are some snapshots of hosts that are now on hold, which every site had released, and which this one lacks.
+	Released []record.ID `cbor:",omitzero"`
 }
 
-// Unheld names the snapshots on which the site knew of no hold.
-type Unheld struct{ NotHeld []record.ID }
+// Unheld names the snapshots on which the site knew of no hold for the reason.
+type Unheld struct {
+	NotHeld []record.ID
+	// StillHeld have holds for other reasons, which are HeldFor.
+	StillHeld []record.ID `cbor:",omitzero"`
+	HeldFor   []string    `cbor:",omitzero"`
+}
 
 // IdentifyRequest holds IDs or unique prefixes of snapshots in any state:
 // listed, still on their way, or in the trash.

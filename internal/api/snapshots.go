@@ -37,6 +37,8 @@ type SnapshotInfo struct {
 	// was made apart from another head.
 	Head, Sibling bool
 	Held          bool
+	// HeldFor has the reasons of its holds. That of a hold without one is "".
+	HeldFor []string `cbor:",omitzero"`
 	// Cloned is record.Cloned of its dataset. Only FindLatest and ListJobs tell it.
 	Cloned bool `cbor:",omitzero"`
 	// LockedUntil is the date of its lock, while that is in force at the site.

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/host/choose"
+	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -26,12 +27,13 @@ If one of the snapshots is unknown, held or locked, none is forgotten. To expire
 snapshots by age, see "meshvault policy".
 
 ` + selectionHelp + ` Those that are held or locked are left
-out. It only says how many are selected, until you add --yes.`,
+out. It only says how many are selected, until you add --yes. Here --before a date leaves out that day.`,
 		Example: `  meshvault forget 4f2a 77c1
   meshvault forget --host 'test-*' --before 2026-01-01 --yes`,
 		Args: cobra.ArbitraryArgs,
 	}
 	pick := addPickFlags(a, cmd)
+	pick.ends = true
 	yes := cmd.Flags().Bool("yes", false, "forget the snapshots that the options select")
 	dryRun := cmd.Flags().BoolP("dry-run", "n", false, "only show what would be put in the trash")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -40,8 +42,14 @@ out. It only says how many are selected, until you add --yes.`,
 			if err != nil {
 				return nil, err
 			}
+			holds, err := ask(cmd.Context(), a, api.HostHolds, nil)
+			if err != nil {
+				return nil, err
+			}
 			selected := len(list)
-			list = slices.DeleteFunc(list, func(s api.SnapshotInfo) bool { return s.Held || !s.LockedUntil.IsZero() })
+			list = slices.DeleteFunc(list, func(s api.SnapshotInfo) bool {
+				return s.Held || retention.Holds(*holds).On(&s.Snapshot) != nil || !s.LockedUntil.IsZero()
+			})
 			switch {
 			case len(list) == 0:
 				return nil, errors.New("every snapshot that matches is held or locked")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -29,7 +31,10 @@ the hold is removed. A snapshot in the trash is undeleted too.
 ` + selectionHelp + ` To remove their holds, add --yes too.
 
 With --future, --host PATTERN and --reason, it holds all that those hosts have saved and will save,
-until you repeat that with --remove. --list shows such holds. The audit log has every hold's reason.
+until you repeat that with --remove. --list shows such holds.
+
+A snapshot can be held for several reasons. --remove ends only the holds that have the same --reason,
+or that have none if you give none.
 
 With --last-good and --host PATTERN, and no ID, it holds the last good snapshot of each job of those hosts.
 If some can't be had, the others are held, and the exit code is 1.
@@ -67,7 +72,7 @@ If some can't be had, the others are held, and the exit code is 1.
 		case lastGood:
 			return holdLastGood(cmd.Context(), a, pick)
 		}
-		pick.coming = !remove || a.siteName == ""
+		pick.ends, pick.coming = remove, !remove || a.siteName == ""
 		args, err := pick.specs(cmd.Context(), args, func(found choose.Selection) ([]api.SnapshotInfo, error) {
 			if !remove {
 				if err := found.Err(); err != nil {
@@ -79,8 +84,8 @@ If some can't be had, the others are held, and the exit code is 1.
 			if err != nil {
 				return nil, err
 			}
-			if list = slices.DeleteFunc(list, func(s api.SnapshotInfo) bool { return !s.Held }); len(list) == 0 {
-				return nil, errors.New("no snapshot that matches is held")
+			if list, err = a.heldFor(list, pick.reason); err != nil {
+				return nil, err
 			} else if !yes {
 				return nil, errUnconfirmed("remove the holds on " + describeSelection(list))
 			}
@@ -119,14 +124,70 @@ func holdLastGood(ctx context.Context, a *app, pick *picker) error {
 	return cmp.Or(err, checkGood(taken))
 }
 
+// heldFor narrows a selection to the snapshots that have a hold for a reason, and names the reasons of those that it leaves out.
+func (a *app) heldFor(selected []api.SnapshotInfo, reason string) (list []api.SnapshotInfo, _ error) {
+	var stay api.Unheld
+	for _, s := range selected {
+		if s.Held && len(s.HeldFor) == 0 { // A site of release 0.6 keeps no reasons.
+			s.HeldFor = []string{""}
+		}
+		if slices.Contains(s.HeldFor, reason) {
+			list = append(list, s)
+		} else if s.Held {
+			stay.StillHeld, stay.HeldFor = append(stay.StillHeld, s.ID), append(stay.HeldFor, s.HeldFor...)
+		}
+	}
+	switch {
+	case len(list) == 0 && len(stay.StillHeld) == 0:
+		return nil, errors.New("no snapshot that matches is held")
+	case len(list) == 0:
+		return nil, fmt.Errorf("no snapshot that matches is held %s; %s", nameReasons(reason), describeOtherHolds(stay))
+	case len(stay.StillHeld) > 0:
+		a.messages.Printf("Note: %s.", describeOtherHolds(stay))
+	}
+	return list, nil
+}
+
+// nameReasons names the first few of some holds' reasons.
+func nameReasons(reasons ...string) string {
+	const most = 5
+	reasons = slices.Compact(slices.Sorted(slices.Values(reasons)))
+	var names []string
+	for _, reason := range reasons[:min(len(reasons), most)] {
+		if reason == "" {
+			names = append(names, "without a --reason")
+		} else {
+			names = append(names, fmt.Sprintf("for %q", reason))
+		}
+	}
+	if len(reasons) > most {
+		names = append(names, fmt.Sprintf("for %d more", len(reasons)-most))
+	}
+	return strings.Join(names, " and ")
+}
+
+func describeOtherHolds(stay api.Unheld) string {
+	return fmt.Sprintf("the holds %s stay on %s", nameReasons(stay.HeldFor...), nameSnapshots(stay.StillHeld))
+}
+
 func unhold(ctx context.Context, a *app, pick *picker, specs []string) error {
 	ids, replies, err := change(ctx, a, pick, specs, api.Unhold)
 	if err != nil {
 		return err
 	}
 	var resp api.Unheld
+	missed := false
 	for _, reply := range replies {
 		resp.NotHeld = append(resp.NotHeld, reply.NotHeld...)
+		resp.StillHeld, resp.HeldFor = append(resp.StillHeld, reply.StillHeld...), append(resp.HeldFor, reply.HeldFor...)
+		missed = missed || slices.ContainsFunc(reply.NotHeld, func(id record.ID) bool { return slices.Contains(reply.StillHeld, id) })
+	}
+	switch {
+	case missed:
+		return fmt.Errorf("found no hold %s on %s, and removed %d; %s",
+			nameReasons(pick.reason), nameSnapshots(resp.NotHeld), len(ids)-len(resp.NotHeld), describeOtherHolds(resp))
+	case len(resp.StillHeld) > 0:
+		a.messages.Printf("Note: %s.", describeOtherHolds(resp))
 	}
 	if len(resp.NotHeld) > 0 {
 		a.messages.Printf("warning: this site knows of no hold on %s; one that it has yet to hear of will stay", nameSnapshots(resp.NotHeld))
@@ -150,6 +211,9 @@ func holdHosts(ctx context.Context, a *app, hold api.HostHold) error {
 	}
 	if _, err := a.hostsMatching(ctx, []string{hold.Hosts}); err != nil {
 		a.warn(err)
+	}
+	for _, id := range kept.Released {
+		a.messages.Printf("warning: every site had released snapshot %s, so the hold may come too late for it", id.Short())
 	}
 	return cmp.Or(a.result(hold, "Holding the present and future snapshots of %s.", hold.Hosts), checkKept(kept))
 }

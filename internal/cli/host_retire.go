@@ -30,8 +30,8 @@ const (
 func parseLimit(value string) (time.Duration, error) {
 	length, err := parseLockLength(value)
 	switch {
-	case strings.HasSuffix(value, "m") && !strings.Contains(value, "h"):
-		return 0, fmt.Errorf(`%.40q may mean months or minutes: write days, as in "180d", or seconds`, value)
+	case strings.HasSuffix(value, "m") && !strings.Contains(value, "h"), monthsLike.MatchString(value):
+		return 0, errMonths(value)
 	case err != nil || length > api.MaxLock:
 		return 0, fmt.Errorf(`%.40q is not a length of time up to 100y: write a number and a unit, as in "7y", "90d" or "12h"`, value)
 	}

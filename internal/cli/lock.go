@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -24,6 +25,9 @@ func parseLockLength(value string) (time.Duration, error) {
 	number, inYears := strings.CutSuffix(value, "y")
 	if years, err := strconv.ParseUint(number, 10, 8); inYears && err == nil {
 		return time.Duration(math.Ceil(float64(years)*365.25)) * 24 * time.Hour, nil
+	}
+	if monthsLike.MatchString(value) {
+		return 0, errMonths(value)
 	}
 	var length config.Duration
 	if length.Set(value) != nil {
@@ -127,4 +131,11 @@ takes the recovery kit. It changes no lock that exists. A bucket's locks never e
 	cmd.Flags().StringVar(&dir, "kit", "", "the `folder` that init wrote; only its recovery/ is needed")
 	require(cmd, "kit")
 	return cmd
+}
+
+// monthsLike matches a length whose m stands where months do in --keep-within, ahead of a unit that is larger than minutes.
+var monthsLike = regexp.MustCompile(`m[0-9.].*[hdwy]`)
+
+func errMonths(value string) error {
+	return fmt.Errorf(`%.40q may mean months or minutes: write days, as in "180d", or seconds`, value)
 }

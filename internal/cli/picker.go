@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,9 @@ type picker struct {
 	onlyLooks bool
 	// coming has a selection take the snapshots that have yet to reach the site too.
 	coming bool
-	// reason is for the audit log.
+	// ends says that the command ends snapshots or their holds, so that --before a date leaves out that day.
+	ends bool
+	// reason is that of a hold.
 	reason string
 }
 
@@ -50,6 +53,13 @@ func (p *picker) specs(ctx context.Context, args []string, approve func(choose.S
 	if err != nil {
 		return nil, err
 	}
+	if day, isDate := p.dayLeftOut(); isDate {
+		// With --latest, moving the bound would select other snapshots. These are selected by either reading of the date.
+		found.Sure = slices.DeleteFunc(found.Sure, func(s api.SnapshotInfo) bool { return !s.Snapshot.Time.Before(day) })
+		if len(found.Sure) == 0 && found.Err() == nil {
+			return nil, fmt.Errorf(`no snapshot from before %s is selected; to take that day too, write "%[1]s 23:59"`, p.before)
+		}
+	}
 	list, err := approve(found)
 	for i := range list {
 		args = append(args, list[i].ID.String())
@@ -58,10 +68,22 @@ func (p *picker) specs(ctx context.Context, args []string, approve func(choose.S
 	return args, err
 }
 
+// dayLeftOut returns the start of the day that --before names, if it is a bare date and the command ends something.
+func (p *picker) dayLeftOut() (start time.Time, isDate bool) {
+	if _, err := time.Parse(time.DateOnly, p.before); err != nil || !p.ends {
+		return start, false
+	}
+	start, err := choose.ParseTime(p.before, false)
+	return start, err == nil
+}
+
 // checkFlags refuses those that would not narrow what is changed, as they seem to.
 func (p *picker) checkFlags(args []string) error {
 	if slices.ContainsFunc(p.tags, func(tags string) bool { return strings.TrimSpace(tags) == "" }) {
 		return errEmpty("tag")
+	}
+	if _, isDate := p.dayLeftOut(); isDate && slices.Contains(args, api.Latest) {
+		return fmt.Errorf(`--before %s may or may not mean that day too: add a time, as in "%[1]s 00:00"`, p.before)
 	}
 	if len(args) == 0 || slices.Contains(args, api.Latest) {
 		return nil

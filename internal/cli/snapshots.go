@@ -94,6 +94,8 @@ type snapshotJSON struct {
 	Head    bool `json:"head"`
 	Sibling bool `json:"sibling"`
 	Held    bool `json:"held"`
+	// HeldFor has the reasons of its holds, and "" for a hold without one.
+	HeldFor []string `json:"held_for,omitempty"`
 	// LockedUntil is left out once the lock has ended at the site.
 	LockedUntil time.Time `json:"locked_until,omitzero"`
 	// These are only in snapshots of disks.
@@ -112,7 +114,7 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed, Busy: s.Busy,
 		Shrunken: info.Verdict.Shrunken(), Rewritten: info.Verdict.Rewritten(), LastGood: info.Verdict.LastGood(), Pending: info.Verdict.Pending(),
 		Suspect: info.Verdict.Suspect(), Head: info.Head, Sibling: info.Sibling, Held: info.Held, LockedUntil: info.LockedUntil,
-		Checkpoint: s.Annotations[record.NoteCheckpoint], WrongBitmap: s.Annotations[record.NoteUnlisted] != "",
+		Checkpoint: s.Annotations[record.NoteCheckpoint], WrongBitmap: s.Annotations[record.NoteUnlisted] != "", HeldFor: info.HeldFor,
 	}
 	if s.Machine != 0 {
 		out.Machine = s.Machine.String()

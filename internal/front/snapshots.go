@@ -27,6 +27,7 @@ func (f *front) describeUnder(r kv.Reader, e catalog.Entry, share members.Share)
 	return api.SnapshotInfo{
 		ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites, Held: e.Held, LockedUntil: e.LockedUntil, Head: e.Head,
 		Sibling: len(f.Catalog.Snapshots.Siblings(r, &e)) > 0, Elsewhere: e.State == catalog.StateElsewhere, Only: share.Fence,
+		HeldFor: f.Catalog.Lives.HeldFor(r, &e),
 	}
 }
 

@@ -1,13 +1,9 @@
-# A slow clock let a cut-off site's backups escape a locking policy
+# A slow clock let a backup escape a locking policy
 
-**Found by** reading the code.
+A model that wrote none of the code found it.
 
-**Showed as** an unlocked backup, made two seconds after `policy set --lock 30d` at another site. Its site was cut off, and ten minutes behind.
-
-**Cause.** The two sites' dates decided which came first.
-
-**Fix.** [A policy covers whatever was made apart from its start](../policy-locks.md).
-
-**Test.** `TestASlowClockEscapesNoLockingPolicy` and `TestLockingPoliciesAgainstAModel`.
-
-**Cost.** A policy also locks earlier backups that had not reached its site.
+- **How it showed.** A backup at a cut-off site whose clock was two hours slow stayed forgotten.
+- **Cause.** The dates of two clocks decided whether the lock brought it back.
+- **Fix.** From format 7 on, the lock brings back whatever the policy covers. See [policy-locks.md](../policy-locks.md).
+- **Test.** `TestASlowClockEscapesNoLockingPolicy` and `TestLockingPoliciesAgainstAModel`, which had demanded the old rule.
+- **Cost.** A snapshot that a cut-off site forgot before the policy was set comes back too.

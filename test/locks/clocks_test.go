@@ -43,10 +43,9 @@ func TestASlowClockEscapesNoLockingPolicy(t *testing.T) {
 	forgotten, listed := w.backup(b), w.backup(b)
 	w.run(b, "forget", forgotten)
 	harness.Heal(t, a)
-	w.keeps(b, listed)
-	w.keeps(a, listed)
+	w.keeps(b, listed, forgotten)
+	w.keeps(a, listed, forgotten)
 	for _, site := range w.Sites {
-		harness.Exits(t, 1, site, nil, "snapshots", forgotten)
 		if until := w.lockedUntil(site, older); !until.IsZero() {
 			t.Errorf("at %s, a backup from before the policy is locked until %v", site.Name, until)
 		}

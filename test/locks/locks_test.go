@@ -131,3 +131,25 @@ func TestLocksWinOverWhatACutOffSiteExpires(t *testing.T) {
 	w.keeps(b, id, apart)
 	w.keeps(a, id, apart)
 }
+
+func TestADateKeepsItsOwnDayFromForgetAndNotFromHold(t *testing.T) {
+	w, a, _ := start(t)
+	earlier, thatDay := w.backup(a, "--time", "2025-12-31 12:00:00"), w.backup(a, "--time", "2026-01-01 12:00:00")
+	selection := []string{"--host", "web", "--before", "2026-01-01"}
+	w.says(a, "Holding 2 snapshots", append([]string{"hold"}, selection...)...)
+	w.says(a, "snapshot "+earlier[:8], append([]string{"hold", "--remove", "--yes"}, selection...)...)
+	w.run(a, "hold", "--remove", thatDay)
+	w.refused(a, "no snapshot from before", append([]string{"forget", "--yes", "--latest", "1"}, selection...)...)
+	w.says(a, "snapshot "+earlier[:8], append([]string{"forget", "--yes"}, selection...)...)
+	w.run(a, "snapshots", thatDay)
+}
+
+func TestForgetLeavesOutAHostThatIsOnHold(t *testing.T) {
+	w, a, _ := start(t)
+	w.awaitFormat(a)
+	held := w.backup(a)
+	w.run(a, "backup", w.source, "--host", "web-2")
+	w.run(a, "hold", "--host", "web", "--future", "--reason", "case 1")
+	w.says(a, "Put snapshot", "forget", "--host", "web*", "--yes")
+	w.run(a, "snapshots", held)
+}

@@ -47,14 +47,18 @@ func (s *Site) Trash(ctx context.Context, filter api.SnapshotsRequest) ([]api.Tr
 	}
 }
 
+// livesPerBatch keeps a call of api.MaxIDs snapshots within its limit of bytes, however often they were held or undeleted.
+const livesPerBatch = 3 * api.MaxIDs
+
 // TrashBatches divides snapshots among calls of api.EmptyTrash.
 func TrashBatches(trash []api.Trashed) (batches []*api.IDs) {
-	for some := range slices.Chunk(trash, api.MaxIDs) {
-		batch := &api.IDs{}
-		for _, t := range some {
-			batch.IDs, batch.Lives = append(batch.IDs, t.ID), append(batch.Lives, t.Lives...)
+	var batch *api.IDs
+	for _, t := range trash {
+		if batch == nil || len(batch.IDs) == api.MaxIDs || len(batch.Lives)+len(t.Lives) > livesPerBatch {
+			batch = &api.IDs{}
+			batches = append(batches, batch)
 		}
-		batches = append(batches, batch)
+		batch.IDs, batch.Lives = append(batch.IDs, t.ID), append(batch.Lives, t.Lives...)
 	}
 	return batches
 }

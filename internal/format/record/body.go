@@ -54,6 +54,8 @@ type Body struct {
 	Knew Vector `cbor:"19,keyasint,omitempty"`
 	// Lock may accompany Revive.
 	Lock *Lock `cbor:"21,keyasint,omitempty"`
+	// Reason may accompany a Revive that holds. Only a removal for the same reason ends that hold.
+	Reason string `cbor:"27,keyasint,omitzero" format:"7"`
 }
 
 // Added is what a backup brought that its site lacked, in bytes.

@@ -111,11 +111,15 @@ func NoteGuest(c *catalog.Catalog) consensus.Command[record.ID, rpc.Empty] {
 
 // UnlessOvertaken returns a command that is refused if its snapshots have other lives than its proposer saw.
 func UnlessOvertaken(c *catalog.Catalog, kind string, apply func(kv.Tx, ...record.ID) error) consensus.Command[api.IDs, rpc.Empty] {
+	return unlessOvertaken(c, kind, func(tx kv.Tx, req *api.IDs) error { return apply(tx, req.IDs...) })
+}
+
+func unlessOvertaken(c *catalog.Catalog, kind string, apply func(kv.Tx, *api.IDs) error) consensus.Command[api.IDs, rpc.Empty] {
 	return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error {
 		if err := c.Lives.Check(tx, req.IDs, req.Lives); err != nil && len(req.Lives) > 0 {
 			return err
 		}
-		return apply(tx, req.IDs...)
+		return apply(tx, req)
 	})
 }
 
@@ -130,10 +134,12 @@ func newCommands(c *catalog.Catalog) commands {
 		}},
 		forget:   UnlessOvertaken(c, "catalog.forget.2", c.Lives.Forget),
 		undelete: byID("catalog.undelete.2", c.Lives.Undelete),
-		hold:     consensus.Change("catalog.hold.2", func(tx kv.Tx, req *api.IDs) error { return hold(c, tx, req.IDs) }),
-		unhold:   UnlessOvertaken(c, "catalog.unhold", c.Lives.Unhold),
-		rescue:   byID("catalog.rescue", c.Retrials.Rescue),
-		lock:     consensus.Change("catalog.lock", func(tx kv.Tx, l *locking) error { return c.Lives.Lock(tx, l.Lock, l.IDs...) }),
+		hold:     consensus.Change("catalog.hold.2", func(tx kv.Tx, req *api.IDs) error { return hold(c, tx, req.Reason, req.IDs) }),
+		unhold: unlessOvertaken(c, "catalog.unhold", func(tx kv.Tx, req *api.IDs) error {
+			return c.Lives.UnholdFor(tx, req.Reason, req.IDs...)
+		}),
+		rescue: byID("catalog.rescue", c.Retrials.Rescue),
+		lock:   consensus.Change("catalog.lock", func(tx kv.Tx, l *locking) error { return c.Lives.Lock(tx, l.Lock, l.IDs...) }),
 		advanceLocks: consensus.Change("catalog.advance-locks", func(tx kv.Tx, now *catalog.LockTime) error {
 			c.Trash.Tick(tx, now.Running) // A new leader counts on from there.
 			c.Lives.AdvanceLocks(tx, *now)
@@ -148,7 +154,7 @@ func newCommands(c *catalog.Catalog) commands {
 			return &rpc.Empty{}, nil
 		}},
 		release: consensus.Irreversible(consensus.Change("catalog.release", func(tx kv.Tx, req *releaseRequest) error {
-			c.Trash.Release(tx, req.Lives, req.Trash)
+			c.Trash.Release(tx, notOnHold(c, tx, req.Lives), req.Trash)
 			return nil
 		})),
 		restate: consensus.Change("catalog.restate", func(tx kv.Tx, expiries *[]record.Expiry) error {

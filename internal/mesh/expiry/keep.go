@@ -31,20 +31,41 @@ func (e *Expiry) keeper(command consensus.Command[api.IDs, rpc.Empty]) func(cont
 }
 
 // hold also undeletes what was in the trash, for sites with release 0.4. Their policies would otherwise give it no reprieve.
-func hold(c *catalog.Catalog, tx kv.Tx, ids []record.ID) error {
+func hold(c *catalog.Catalog, tx kv.Tx, reason string, ids []record.ID) error {
 	trashed := matching(c, tx, ids, func(entry *catalog.Entry) bool { return entry.Expired() })
-	if err := c.Lives.Hold(tx, ids...); err != nil || len(trashed) == 0 || formats.BetweenSites(tx) >= 5 {
+	if err := c.Lives.HoldFor(tx, reason, ids...); err != nil || len(trashed) == 0 || formats.BetweenSites(tx) >= 5 {
 		return err
 	}
 	return c.Lives.Undelete(tx, trashed...)
 }
 
 func (e *Expiry) unhold(ctx context.Context, req *api.IDs) (*api.Unheld, error) {
-	notHeld, err := e.those(ctx, req.IDs, func(entry *catalog.Entry) bool { return !entry.Held })
-	if err == nil {
-		_, err = e.proposer(e.commands.unhold, false)(ctx, req)
+	c, resp := e.config.Catalog, &api.Unheld{}
+	if err := e.config.Group.Read(ctx, func(r kv.Reader) error {
+		meant := req.Reason
+		if kv.Format(r) < 7 { // No hold has a reason yet.
+			meant = ""
+		}
+		resp.NotHeld = matching(c, r, req.IDs, func(entry *catalog.Entry) bool {
+			reasons := c.Lives.HeldFor(r, entry)
+			others := slices.DeleteFunc(slices.Clone(reasons), func(reason string) bool { return reason == meant })
+			if len(others) > 0 {
+				resp.StillHeld, resp.HeldFor = append(resp.StillHeld, entry.ID), append(resp.HeldFor, others...)
+			}
+			return len(others) == len(reasons)
+		})
+		if meant != req.Reason && len(resp.NotHeld) < len(req.IDs) {
+			return rpc.Errorf(rpc.Conflict, "site %s tells holds apart by their reasons only once all its nodes are upgraded; "+
+				"without --reason, every hold on these snapshots is removed", c.Site)
+		}
+		return nil
+	}); err != nil {
+		return nil, err
 	}
-	return &api.Unheld{NotHeld: notHeld}, err
+	slices.Sort(resp.HeldFor)
+	resp.HeldFor = slices.Compact(resp.HeldFor)
+	_, err := e.proposer(e.commands.unhold, false)(ctx, req)
+	return resp, err
 }
 
 // Witness waits for a second site, without which a change would be lost with this one.

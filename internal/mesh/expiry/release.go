@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -50,6 +51,7 @@ func (e *Expiry) lead(ctx context.Context) {
 	rescue.Go(func() { e.rescueStranded(ctx) })
 
 	e.config.Group.Look(func(r kv.Reader) { e.config.Clock.Lead(ctx, e.config.Catalog.Trash.Elapsed(r)) })
+	var holds follow.Mark
 	for {
 		changed, step := e.config.Group.Changed(), time.Now()
 		now, err := e.config.Clock.Now()
@@ -57,6 +59,9 @@ func (e *Expiry) lead(ctx context.Context) {
 			return
 		}
 		idle, flows, err := e.step(ctx, now.Running)
+		if err == nil {
+			err = e.rescueReleased(ctx, &holds)
+		}
 		if err != nil && ctx.Err() == nil {
 			e.config.Log.Warn("expiry will try again", "error", err)
 			idle = time.Second
@@ -146,7 +151,7 @@ func (e *Expiry) untidy(r kv.Reader) bool {
 func (e *Expiry) releaseDue(ctx context.Context, wanted func(kv.Reader) bool) (workload, error) {
 	var due, floor []record.Dot
 	var successors []record.Expiry
-	var orphans []record.ID
+	var orphans, held []record.ID
 	var untidy bool
 	c := e.config.Catalog
 	e.config.Group.Look(func(r kv.Reader) {
@@ -157,15 +162,18 @@ func (e *Expiry) releaseDue(ctx context.Context, wanted func(kv.Reader) bool) (w
 		var next time.Duration
 		orphans, next = c.Retrials.Orphaned(r, due, time.Duration(e.examined.Load()))
 		e.examined.Store(int64(next))
-		orphans = append(orphans, e.heldWithHosts(r, due)...)
+		_, held = heldWithHosts(c, r, due)
 		if len(due) == 0 {
 			successors = c.Retrials.NewSuccessors(r, e.config.Trash)
 		}
 	})
 	var err error
 	switch {
+	case len(held) > 0:
+		e.config.Log.Warn("undeleting snapshots whose hosts are on hold", "snapshots", len(held), "first", held[0].Short())
+		_, err = e.commands.rescue.Propose(ctx, e.config.Group, &api.IDs{IDs: held})
 	case len(orphans) > 0:
-		e.config.Log.Warn("undeleting snapshots whose hosts are on hold, or that a policy expired while their successors were being forgotten", "snapshots", len(orphans), "first", orphans[0].Short())
+		e.config.Log.Warn("undeleting snapshots that a policy expired while their successors were being forgotten", "snapshots", len(orphans), "first", orphans[0].Short())
 		_, err = e.commands.undelete.Propose(ctx, e.config.Group, &api.IDs{IDs: orphans})
 	case len(floor) > 0:
 		_, err = e.commands.prolong.Propose(ctx, e.config.Group, &floor)
@@ -181,9 +189,9 @@ func (e *Expiry) releaseDue(ctx context.Context, wanted func(kv.Reader) bool) (w
 		err = e.tidy(ctx, wanted)
 	}
 	switch {
-	case len(orphans)+len(floor) == 0 && c.Trash.FillsBatch(due):
+	case len(held)+len(orphans)+len(floor) == 0 && c.Trash.FillsBatch(due):
 		return wholeBatch, err
-	case untidy || len(orphans)+len(floor)+len(successors) > 0:
+	case untidy || len(held)+len(orphans)+len(floor)+len(successors) > 0:
 		return backlog, err
 	case len(due) > 0:
 		return oneStep, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -39,10 +40,17 @@ func (e *Expiry) serveSnapshots() {
 
 func (e *Expiry) proposer(command consensus.Command[api.IDs, rpc.Empty], needsSync bool) func(context.Context, *api.IDs) (*rpc.Empty, error) {
 	return func(ctx context.Context, req *api.IDs) (*rpc.Empty, error) {
+		if len(req.Reason) > api.MaxReason || !utf8.ValidString(req.Reason) {
+			return nil, rpc.Errorf(rpc.Invalid, "a reason is text of up to %d bytes", api.MaxReason)
+		}
 		if err := e.prepare(ctx, req.IDs, needsSync); err != nil {
 			return nil, err
 		}
-		return command.Propose(ctx, e.config.Group, &api.IDs{IDs: req.IDs, Lives: req.Lives})
+		change := &api.IDs{IDs: req.IDs, Lives: req.Lives}
+		if e.config.Group.Format() >= 7 {
+			change.Reason = req.Reason
+		}
+		return command.Propose(ctx, e.config.Group, change)
 	}
 }
 
@@ -78,18 +86,25 @@ func (e *Expiry) forget(ctx context.Context, req *api.IDs) (*rpc.Empty, error) {
 	if err := e.checkHostHolds(ctx, req.IDs); err != nil {
 		return nil, err
 	}
-	return e.commands.forget.Propose(ctx, e.config.Group, e.withTwins(*req))
+	all, err := e.withTwins(*req)
+	if err != nil {
+		return nil, err
+	}
+	return e.commands.forget.Propose(ctx, e.config.Group, all)
 }
 
 // withTwins adds the restore points that `bucket points` shows as one with those named.
-func (e *Expiry) withTwins(named api.IDs) *api.IDs {
+func (e *Expiry) withTwins(named api.IDs) (_ *api.IDs, err error) {
+	lives := e.config.Catalog.Lives
 	e.config.Group.Look(func(r kv.Reader) {
 		twins := e.config.Catalog.Buckets.Twins(r, named.IDs)
-		if named.IDs = slices.Concat(named.IDs, twins); len(named.Lives) > 0 {
-			named.Lives = slices.Concat(named.Lives, e.config.Catalog.Lives.Of(r, twins))
+		if len(named.Lives) > 0 && len(twins) > 0 {
+			err = lives.Check(r, named.IDs, named.Lives) // A twin's later life would vouch for one of theirs.
+			named.Lives = slices.Concat(named.Lives, lives.Latest(r, twins))
 		}
+		named.IDs = slices.Concat(named.IDs, twins)
 	})
-	return &named
+	return &named, err
 }
 
 // requireKnown is for a command that has found its snapshots at another site.
@@ -141,7 +156,7 @@ func (e *Expiry) identify(ctx context.Context, req *api.IdentifyRequest) (*api.I
 		for i := 0; i < len(req.Prefixes) && err == nil; i++ {
 			found.IDs[i], err = e.identifyOne(r, req.Prefixes[i])
 		}
-		found.Lives = e.config.Catalog.Lives.Of(r, found.IDs)
+		found.Lives = e.config.Catalog.Lives.Latest(r, found.IDs)
 		return err
 	})
 }
@@ -202,12 +217,9 @@ func (e *Expiry) stillMeant(r kv.Reader, req *api.IDs) []record.ID {
 	if len(req.Lives) == 0 {
 		return req.IDs
 	}
-	known := make(map[record.Dot]bool, len(req.Lives))
-	for _, born := range req.Lives {
-		known[born] = true
-	}
+	known := catalog.Spanning(req.Lives)
 	return slices.DeleteFunc(slices.Clone(req.IDs), func(id record.ID) bool {
-		return slices.ContainsFunc(e.config.Catalog.Lives.Of(r, []record.ID{id}), func(born record.Dot) bool { return !known[born] })
+		return slices.ContainsFunc(e.config.Catalog.Lives.Of(r, []record.ID{id}), func(born record.Dot) bool { return !known.Has(born) })
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
@@ -19,6 +20,9 @@ const holdTopic = "retention/1/holds"
 
 // Holds are those on whole hosts. No policy or limit expires their snapshots, `forget` refuses them, and a site undeletes one rather than release it.
 type Holds []api.HostHold
+
+// HoldChanges follows the holds on hosts.
+var HoldChanges = settings.AnyChange(holdTopic)
 
 // StoredHolds returns those in force.
 func StoredHolds(r kv.Reader) Holds { return settings.InForce[api.HostHold](r, holdTopic) }
@@ -31,6 +35,24 @@ func (all Holds) On(s *record.Snapshot) *api.HostHold {
 		}
 	}
 	return nil
+}
+
+// Released returns the snapshots of held hosts that this site has released and not freed: those that it still has,
+// and those that it lacks and no member can undelete. One of those is saved only if a site that has it hears of the hold in time.
+func (all Holds) Released(c *catalog.Catalog, r kv.Reader) (here, pastSaving []record.ID) {
+	if len(all) == 0 {
+		return nil, nil
+	}
+	for e := range c.Trash.Released(r) {
+		switch {
+		case all.On(&e.Snapshot) == nil:
+		case e.Listed():
+			here = append(here, e.ID)
+		case !e.Undeletable:
+			pastSaving = append(pastSaving, e.ID)
+		}
+	}
+	return here, pastSaving
 }
 
 func (t *Retention) listHolds(ctx context.Context, _ *rpc.Empty) (*[]api.HostHold, error) {
@@ -46,7 +68,14 @@ func (t *Retention) holdHosts(ctx context.Context, req *api.HostHold) (*api.Kept
 	if _, err := gossip.Changing(t.config.Gossip, gossip.WithCatalog(t.config.Gossip, t.assignHold))(ctx, req); err != nil || req.Remove {
 		return &api.Kept{}, err
 	}
-	return t.config.Witness(ctx)
+	var released []record.ID
+	t.config.Group.Look(func(r kv.Reader) { _, released = Holds{*req}.Released(t.config.Catalog, r) })
+	kept, err := t.config.Witness(ctx)
+	if err != nil {
+		return nil, err
+	}
+	kept.Released = released[:min(len(released), api.MaxIDs)]
+	return kept, nil
 }
 
 func (t *Retention) assignHold(ctx context.Context, req *api.HostHold) (*rpc.Empty, error) {

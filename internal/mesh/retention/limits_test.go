@@ -94,7 +94,7 @@ func TestARetirementCoversNoLaterEnrolment(t *testing.T) {
 		"an administrator's, in that name": {record.Snapshot{Origin: "a", Order: 8, Time: monday.Add(day)}, Enrolment{Keys: old, ByAdmin: true}, false},
 		"a later import":                   {record.Snapshot{Origin: "a", Imported: true, Time: monday.Add(-day), ImportedAt: monday.Add(day)}, Enrolment{Keys: old}, false},
 	} {
-		if got := rt.covers(&c.s, c.now); got != c.want {
+		if got := rt.covers(&c.s, nil, c.now); got != c.want {
 			t.Errorf("%s: covered is %v", name, got)
 		}
 	}
@@ -132,4 +132,15 @@ func TestWithTheKitOnlyTheOrdinaryTrashPeriodApplies(t *testing.T) {
 
 func endNow(c *catalog.Catalog, tx kv.Tx, id record.ID) {
 	c.Lives.EndKnowing(tx, ledger.Vector(tx), []record.ID{id})
+}
+
+func TestARetirementCoversNoLaterImportThoughABackupWasDatedAhead(t *testing.T) {
+	rt := retirement{Last: map[string]lastSnapshot{"a": {7, monday.Add(365 * day)}}, Imports: &record.Vector{1: 5}}
+	imported := &record.Snapshot{Origin: "a", Imported: true, Time: monday.Add(-day), ImportedAt: monday.Add(day)}
+	for seq, want := range map[uint64]bool{5: true, 6: false} {
+		lives := func() []record.Dot { return []record.Dot{{Log: 1, Seq: seq}} }
+		if got := rt.covers(imported, lives, Enrolment{}); got != want {
+			t.Errorf("the import at position %d: covered is %v", seq, got)
+		}
+	}
 }

@@ -39,6 +39,7 @@ func startSites(t *testing.T, run bool) *gossiptest.Mesh {
 			policies := retention.New(retention.Config{
 				Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux,
 				Tick:     func(ctx context.Context) error { return trash.Tick(ctx, n.Client) },
+				Witness:  func(context.Context) (*api.Kept, error) { return &api.Kept{}, nil },
 				Register: func(kv.Reader, string) retention.Enrolment { return retention.Enrolment{} },
 			})
 			if run {

@@ -51,6 +51,8 @@ type retirement struct {
 	// Credentials are those that the host had, and Last has, by origin, the last of its snapshots that the site knew.
 	Credentials []trust.Fingerprint
 	Last        map[string]lastSnapshot
+	// Imports spans the lives of the host's imports that the site knew. It is nil in a retirement of release 0.6.
+	Imports *record.Vector `cbor:",omitzero"`
 }
 
 type lastSnapshot struct {
@@ -59,7 +61,11 @@ type lastSnapshot struct {
 }
 
 // knew reports whether a snapshot was made before the retirement. A rebuilt site may repeat an Order, and a clock a date, so both must say so.
-func (rt *retirement) knew(s *record.Snapshot) bool {
+// Imports all have the same Order, so there the positions of its lives must agree with the date.
+func (rt *retirement) knew(s *record.Snapshot, lives func() []record.Dot) bool {
+	if s.Imported && rt.Imports != nil && !slices.ContainsFunc(lives(), rt.Imports.Has) {
+		return false
+	}
 	last, some := rt.Last[s.Origin]
 	return some && s.Order <= last.Order && !committed(s).After(last.Committed)
 }
@@ -71,8 +77,8 @@ func (rt *retirement) stands(now Enrolment) bool {
 
 // covers reports whether a snapshot is the retired machine's. One that it made at a site which had
 // yet to hear of the retirement is covered only while nobody else can have made it.
-func (rt *retirement) covers(s *record.Snapshot, now Enrolment) bool {
-	return rt.knew(s) || len(now.Keys) > 0 && rt.stands(now) && !now.ByAdmin && !s.Imported
+func (rt *retirement) covers(s *record.Snapshot, lives func() []record.Dot, now Enrolment) bool {
+	return rt.knew(s, lives) || len(now.Keys) > 0 && rt.stands(now) && !now.ByAdmin && !s.Imported
 }
 
 // shortens reports whether a host has a retirement that keeps its snapshots for longer.
@@ -136,7 +142,8 @@ func (p *planner) retirementsOf(r kv.Reader, host string) (all []limit, covers f
 		now = p.register(r, host)
 	}
 	return all, func(s *record.Snapshot) bool {
-		return slices.ContainsFunc(retirements, func(rt retirement) bool { return rt.covers(s, now) })
+		lives := func() []record.Dot { return catalog.LivesOf(r, s.ID()) }
+		return slices.ContainsFunc(retirements, func(rt retirement) bool { return rt.covers(s, lives, now) })
 	}
 }
 
@@ -212,10 +219,15 @@ func (t *Retention) retirementOf(ctx context.Context, r kv.Reader, host string, 
 		return nil, rpc.Errorf(rpc.Conflict, "host %s has a credential that is not revoked: run the command again", host)
 	}
 	rt := &retirement{Date: clock.Now().UTC(), Keep: terms.Keep, WithKit: terms.WithKit, Credentials: enrolled.Keys, Last: map[string]lastSnapshot{}}
+	var imports []record.ID
 	for e := range t.config.Catalog.Snapshots.Dataset(r, host, "") {
+		if e.Snapshot.Imported {
+			imports = append(imports, e.ID)
+		}
 		last := rt.Last[e.Snapshot.Origin]
 		rt.Last[e.Snapshot.Origin] = lastSnapshot{max(last.Order, e.Snapshot.Order), later(last.Committed, committed(&e.Snapshot))}
 	}
+	rt.Imports = new(catalog.Spanning(catalog.LivesOf(r, imports...)))
 	sites := enrolled.Sites
 	if len(sites) == 0 { // Only administrators back it up.
 		sites = slices.Collect(maps.Keys(rt.Last))

@@ -130,11 +130,6 @@ func (lv *Lives) Undelete(tx kv.Tx, ids ...record.ID) error {
 	return lv.revive(tx, ids, !lv.old.ReviveOnlySynced, func(u *update, s *stored) { u.giveLife(s, false) })
 }
 
-// Hold keeps snapshots from expiring until Unhold, and undeletes them if need be.
-func (lv *Lives) Hold(tx kv.Tx, ids ...record.ID) error {
-	return lv.revive(tx, ids, !lv.old.ReviveOnlySynced, func(u *update, s *stored) { u.giveLife(s, true) })
-}
-
 // revive gives each snapshot a new life. That is safe only on the strength of a
 // life that this site has not released: no site can free that one before it
 // has this site's release, which will come after the new life in the log.
@@ -209,31 +204,5 @@ func (u *update) applyRevive(r *record.Record) {
 		u.revived = append(u.revived, s.id)
 		u.save(s)
 		u.adopt(s)
-	}
-}
-
-// Unhold removes the holds on snapshots that this site knows of.
-func (lv *Lives) Unhold(tx kv.Tx, ids ...record.ID) error {
-	all, err := loadAll(tx, ids)
-	if err != nil {
-		return err
-	}
-	var lives []record.Dot
-	for _, s := range all {
-		for _, l := range s.Lives {
-			if l.Held {
-				lives = append(lives, l.Born)
-			}
-		}
-	}
-	u := lv.log.begin(tx)
-	appendBatches(u, lives, func(batch []record.Dot) record.Body { return record.Body{Unhold: batch} })
-	u.finish()
-	return nil
-}
-
-func (u *update) applyUnhold(lives []record.Dot) {
-	for _, born := range lives {
-		u.changeLife(born, func(_ *stored, l *life) { l.Held = false })
 	}
 }

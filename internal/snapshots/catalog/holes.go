@@ -150,6 +150,9 @@ func (u *update) beginAgain(r *record.Record) {
 	b := &r.Body
 	if s, l := u.standingLife(r.At); l != nil && s.Listed && !l.expired() { // That is as good as a commit.
 		again := record.Body{Revive: &record.Revive{Snapshot: s.Encoded, Hold: l.Held}}
+		if l.Held && KeepsReasons(u.tx) {
+			again.Reason = b.Reason
+		}
 		if locked(u.tx, s) {
 			if again.Lock = b.Lock; b.Commit != nil {
 				again.Lock = s.snapshot.Lock()

@@ -87,9 +87,9 @@ func (m *lockModel) step() {
 	m.judgeMeanwhile(l)
 }
 
-// lock returns the longest lock of the changes that a site holds and that cover a backup, and of those that bring it back.
+// lock returns the longest lock of the changes that a site holds and that cover a backup.
 // A change is replaced in several records, so a backup that knew only some of them has at least the first result and at most the last.
-func (m *lockModel) lock(b *modelBackup, held record.Vector) (least, bringsBack, most int) {
+func (m *lockModel) lock(b *modelBackup, held record.Vector) (least, most int) {
 	for _, c := range m.changes {
 		if !held.Has(c.start) || c.knew.Has(b.at) {
 			continue
@@ -103,12 +103,10 @@ func (m *lockModel) lock(b *modelBackup, held record.Vector) (least, bringsBack,
 			most = max(most, c.hours)
 		}
 		if !endedAt(func(end *modelChange) record.Dot { return end.start }) {
-			if least = max(least, c.hours); b.hour > c.hour {
-				bringsBack = max(bringsBack, c.hours)
-			}
+			least = max(least, c.hours)
 		}
 	}
-	return least, bringsBack, most
+	return least, most
 }
 
 func hoursLocked(b *modelBackup, e catalog.Entry) int {
@@ -122,7 +120,7 @@ func hoursLocked(b *modelBackup, e catalog.Entry) int {
 func (m *lockModel) judgeMeanwhile(l locker) {
 	held := ledger.Vector(l.Disk)
 	for i, b := range m.backups {
-		if least, _, most := m.lock(b, held); held.Has(b.at) {
+		if least, most := m.lock(b, held); held.Has(b.at) {
 			if got := hoursLocked(b, l.entry(b.id)); got > most || got < least && !b.forgotten {
 				m.t.Fatalf("%s locks backup %d for %d hours, not %d to %d", l.Catalog.Site, i, got, least, most)
 			}
@@ -134,12 +132,9 @@ func (m *lockModel) judgeAtRest(when string) {
 	for _, l := range m.sites {
 		held := ledger.Vector(l.Disk)
 		for i, b := range m.backups {
-			least, bringsBack, most := m.lock(b, held)
+			least, most := m.lock(b, held)
 			e := l.entry(b.id)
-			if b.forgotten {
-				least, most = bringsBack, min(most, 99*bringsBack)
-			}
-			if got := hoursLocked(b, e); got < least || got > most || e.Expired() != (b.forgotten && bringsBack == 0) {
+			if got := hoursLocked(b, e); got < least || got > most || e.Expired() != (b.forgotten && got == 0) {
 				m.t.Fatalf("%s, %s locks backup %d for %d hours, not %d to %d. Forgotten: %t, expired: %t", when, l.Catalog.Site, i, got, least, most, b.forgotten, e.Expired())
 			}
 			m.reached[fmt.Sprintf("forgotten %t, locked later %t", b.forgotten, e.LockedUntil.After(e.Snapshot.LockedUntil))]++

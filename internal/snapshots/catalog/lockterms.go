@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"iter"
 	"slices"
 	"time"
@@ -24,8 +23,8 @@ import (
 //   - The start's record says which commits its author knew.
 //   - Each site acknowledges a start at once, ahead of its next commit.
 //
-// No date decides that. But a lock can't be undone, so it brings back a snapshot that was expired apart only if
-// that is dated after the start. journal/locks.md has the argument.
+// No date decides that, nor whether the lock brings back a snapshot that was expired apart. A date only decides how soon
+// the lock is recorded. journal/policy-locks.md has the argument.
 
 // lockTerm is the time of one version of a locking policy. It stays until all sites have acknowledged its end.
 type lockTerm struct {
@@ -55,8 +54,8 @@ func lockTerms(r kv.Reader) (all []*lockTerm) {
 const (
 	// revives is for a snapshot that is dated after the start. The record is due at once.
 	revives = iota
-	// awaitsAcks is for any other. The record would win over expiries that are still on their way,
-	// so it is due when all sites have acknowledged the start, and only if the snapshot is still listed.
+	// awaitsAcks is for any other. It is due when all sites have acknowledged the start, since
+	// until then the start's author may turn out to have listed the snapshot before a rollback.
 	awaitsAcks
 	// untold is a second row of a cover that awaitsAcks, until a Covered record names it. A replay judges
 	// no commit again, so a site that is rebuilt or new learns of the cover only from that record.
@@ -163,7 +162,7 @@ func (u *update) coverBy(t *lockTerm, s *stored) {
 		stage = revives
 	}
 	l := record.NewLock(s.snapshot.LockFrom(), length)
-	if !u.lacksLock(s, length) || s.snapshot.LockedUntil.Unix() >= l.UntilMillis/1000 || stage == awaitsAcks && s.expired() {
+	if !u.lacksLock(s, length) || s.snapshot.LockedUntil.Unix() >= l.UntilMillis/1000 || !bringsBack(u.tx, stage) && s.expired() {
 		return
 	}
 	kv.Store(u.tx, t.covers(stage).ID(s.id), l)
@@ -173,6 +172,9 @@ func (u *update) coverBy(t *lockTerm, s *stored) {
 	u.enforceCovers(s.id)
 	u.coversChanged = true
 }
+
+// bringsBack reports whether a cover takes a snapshot out of the trash. Before format 7 that went by its date.
+func bringsBack(r kv.Reader, stage uint64) bool { return stage == revives || kv.Format(r) >= 7 }
 
 // applyCovered takes on the covers that a Covered record names. They need no second such record.
 func (u *update) applyCovered(r *record.Record) {
@@ -313,8 +315,8 @@ func (u *update) settleCovers() {
 		if s == nil {
 			continue
 		}
-		mayBringBack := bytes.HasPrefix(row.Key, table.Covers.Key().Number(revives))
-		if u.lacksLock(s, l.Length) && (mayBringBack || !s.expired()) && u.mayRevive(s) {
+		stage := table.LastNumber(row.Key[:len(table.Covers.Key().Number(revives))])
+		if u.lacksLock(s, l.Length) && (bringsBack(u.tx, stage) || !s.expired()) && u.mayRevive(s) {
 			u.giveLock(s, &l)
 		}
 		u.enforceCovers(s.id)

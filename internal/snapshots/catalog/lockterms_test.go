@@ -71,9 +71,9 @@ func TestAPolicyCoversWhatIsNeitherBeforeItsStartNorAfterItsEnd(t *testing.T) {
 	}{
 		"set later at its site, by a slow clock":   {after: func(a, _ locker) { a.sets(10, -5) }},
 		"set by a slow clock that had heard of it": {after: func(a, b locker) { b.Hear(b.Disk, a.Site); b.sets(10, -5) }},
-		"set apart, and dated later":               {after: func(_, b locker) { b.sets(10, 5) }, hours: 10},
+		"set apart, and dated later":               {after: func(_, b locker) { b.sets(10, 5) }, hours: 10, forgotten: 10},
 		"set apart, and dated earlier":             {before: func(_, b locker) { b.sets(10, -5) }, hours: 10, forgotten: 10},
-		"and lengthened":                           {after: func(_, b locker) { b.sets(10, -5); b.sets(99, 5) }, hours: 99, forgotten: 10},
+		"and lengthened":                           {after: func(_, b locker) { b.sets(10, -5); b.sets(99, 5) }, hours: 99, forgotten: 99},
 		"and shortened":                            {after: func(_, b locker) { b.sets(10, -5); b.sets(1, -4) }, hours: 10, forgotten: 10},
 		"and removed":                              {after: func(_, b locker) { b.sets(10, -5); b.sets(removal, -4) }, hours: 10, forgotten: 10},
 		"and changed many times": {hours: 50, forgotten: 50, after: func(_, b locker) {
@@ -109,9 +109,6 @@ func TestAPolicyCoversWhatIsNeitherBeforeItsStartNorAfterItsEnd(t *testing.T) {
 				}
 				converge(a, b, third)
 				if !forget || want > 0 {
-					if got := a.entry(id).LockedUntil; forget && got.Equal(atHour(c.hours)) { // Once it is back, it is still listed.
-						want = c.hours
-					}
 					expectLock(id, want, a, b, third)
 				} else if slices.ContainsFunc([]locker{a, b, third}, func(l locker) bool { return !l.entry(id).Expired() || !l.entry(id).LockedUntil.IsZero() }) {
 					t.Error("it has come back, or is locked in the trash")
@@ -348,6 +345,9 @@ func TestARebuiltSiteEnforcesALockThatAwaitsItsRecord(t *testing.T) {
 
 func TestAReplayRevivesNoCoverThatWasDropped(t *testing.T) {
 	a, b, c, _ := lockers(t)
+	for _, l := range []locker{a, b, c} { // From format 7 on, no cover is dropped.
+		kv.Store(l.Disk, []byte(kv.FormatKey), version.Format(6))
+	}
 	useFormat6(a, b, c)
 	id := a.commit("web")
 	converge(a, c)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
@@ -61,11 +62,13 @@ func (u *update) admit() {
 }
 
 // mayRevive reports whether a snapshot has a life that no site can free without this one's release.
-func (u *update) mayRevive(s *stored) bool {
-	self, _ := members.Recorded(u.tx, u.Site)
-	admitted := self.Changed.At == u.Admitted
+func (u *update) mayRevive(s *stored) bool { return u.mayReviveIn(u.tx, &u.State, s) }
+
+func (c *rules) mayReviveIn(r kv.Reader, now *table.State, s *stored) bool {
+	self, _ := members.Recorded(r, c.Site)
+	admitted := self.Changed.At == now.Admitted
 	return slices.ContainsFunc(s.Lives, func(l life) bool {
 		barred := l.Barred || !admitted && len(l.Releases) > 0
-		return !l.releasedBy(u.Site) && (!barred || !u.obeys(ruleInherit))
+		return !l.releasedBy(c.Site) && (!barred || !c.obeys(ruleInherit))
 	})
 }
