@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -51,8 +52,8 @@ type retirement struct {
 	// Credentials are those that the host had, and Last has, by origin, the last of its snapshots that the site knew.
 	Credentials []trust.Fingerprint
 	Last        map[string]lastSnapshot
-	// Imports spans the lives of the host's imports that the site knew. It is nil in a retirement of release 0.6.
-	Imports *record.Vector `cbor:",omitzero"`
+	// Imports spans the lives of the host's imports that the site knew. It is nil in a retirement from before format 7.
+	Imports *record.Vector `cbor:",omitzero" format:"7"`
 }
 
 type lastSnapshot struct {
@@ -227,7 +228,9 @@ func (t *Retention) retirementOf(ctx context.Context, r kv.Reader, host string, 
 		last := rt.Last[e.Snapshot.Origin]
 		rt.Last[e.Snapshot.Origin] = lastSnapshot{max(last.Order, e.Snapshot.Order), later(last.Committed, committed(&e.Snapshot))}
 	}
-	rt.Imports = new(catalog.Spanning(catalog.LivesOf(r, imports...)))
+	if formats.BetweenSites(r) >= 7 {
+		rt.Imports = new(catalog.Spanning(catalog.LivesOf(r, imports...)))
+	}
 	sites := enrolled.Sites
 	if len(sites) == 0 { // Only administrators back it up.
 		sites = slices.Collect(maps.Keys(rt.Last))

@@ -22,7 +22,26 @@ func (lv *Lives) HoldFor(tx kv.Tx, reason string, ids ...record.ID) error {
 	}
 	return lv.revive(tx, ids, !lv.old.ReviveOnlySynced, func(u *update, s *stored) {
 		u.append(record.Body{Revive: &record.Revive{Snapshot: s.Encoded, Hold: true}, Reason: reason})
+		u.unhold(repeatedHolds(tx, s, reason))
 	})
+}
+
+// repeatedHolds returns the holds that a new one for the same reason replaces, so that a list reads one record for each reason.
+func repeatedHolds(r kv.Reader, s *stored, reason string) []record.Dot {
+	if !KeepsReasons(r) {
+		return nil
+	}
+	ofClash, _ := s.clashHold(r)
+	return slices.DeleteFunc(s.holdsFor(r, reason), func(born record.Dot) bool { return born == ofClash })
+}
+
+func (s *stored) holdsFor(r kv.Reader, reason string) (lives []record.Dot) {
+	for _, l := range s.Lives {
+		if l.Held && reasonOf(r, l.Born) == reason {
+			lives = append(lives, l.Born)
+		}
+	}
+	return lives
 }
 
 // KeepsReasons reports whether a new hold's record has its reason.
@@ -39,16 +58,16 @@ func (lv *Lives) UnholdFor(tx kv.Tx, reason string, ids ...record.ID) error {
 	}
 	var lives []record.Dot
 	for _, s := range all {
-		for _, l := range s.Lives {
-			if l.Held && reasonOf(tx, l.Born) == reason {
-				lives = append(lives, l.Born)
-			}
-		}
+		lives = append(lives, s.holdsFor(tx, reason)...)
 	}
 	u := lv.log.begin(tx)
-	appendBatches(u, lives, func(batch []record.Dot) record.Body { return record.Body{Unhold: batch} })
+	u.unhold(lives)
 	u.finish()
 	return nil
+}
+
+func (u *update) unhold(lives []record.Dot) {
+	appendBatches(u, lives, func(batch []record.Dot) record.Body { return record.Body{Unhold: batch} })
 }
 
 func (u *update) applyUnhold(lives []record.Dot) {
