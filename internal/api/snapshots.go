@@ -63,7 +63,7 @@ type SnapshotsRequest struct {
 	Complete bool
 	// Buckets includes the seals and restore points of buckets, as naming their dataset does.
 	Buckets bool `cbor:",omitzero"`
-	// Paths lets the site leave out what lacks one of these sources. A viewer gets no paths, and so can't do that itself.
+	// Paths lets the site leave out what lacks one of these sources.
 	Paths []string `cbor:"Paths?,omitzero"`
 	// KeptBy, unless it is empty, leaves out the hosts that this site does not keep. A release that ignores it has no placement rules.
 	KeptBy string `cbor:"KeptBy?,omitzero"`

@@ -208,7 +208,7 @@ func (a *app) revokeMatching(ctx context.Context, patterns []string, yes bool) e
 	}
 	revoked, err := a.revokeHosts(ctx, hosts)
 	if err != nil {
-		return fmt.Errorf("only some of the hosts are revoked, so run this again: %w", err)
+		return err
 	}
 	return printCredentials(a, revoked)
 }

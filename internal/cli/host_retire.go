@@ -9,22 +9,14 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
-	"github.com/meshvault/meshvault/internal/trust"
 )
 
-const (
-	kitEndsHelp = "the recovery kit's `folder`, with which the floor's snapshots end too, and a time under a year is allowed"
-	// revokingAtOnce is how many hosts are being revoked at a time.
-	revokingAtOnce = 16
-)
+const kitEndsHelp = "the recovery kit's `folder`, with which the floor's snapshots end too, and a time under a year is allowed"
 
 // parseLimit is parseLockLength, but refuses a length in which m could have been meant as months.
 func parseLimit(value string) (time.Duration, error) {
@@ -128,26 +120,4 @@ func (a *app) retire(ctx context.Context, hosts []string, terms api.Retirement, 
 		done += len(terms.Hosts)
 	}
 	return nil
-}
-
-// revokeHosts revokes every credential and bucket key of some hosts, at one site.
-func (a *app) revokeHosts(ctx context.Context, hosts []string) ([]api.Credential, error) {
-	revoked := make([][]api.Credential, len(hosts))
-	err := a.atSite(func(site *client.Site) error {
-		calls, ctx := errgroup.WithContext(ctx)
-		calls.SetLimit(revokingAtOnce)
-		for i, host := range hosts {
-			calls.Go(func() error {
-				resp, err := client.Call(ctx, site, api.Revoke, &api.RevokeRequest{Role: trust.Host, Name: host})
-				if err == nil {
-					revoked[i] = resp.Revoked
-				} else if rpc.CodeOf(err) != rpc.NotFound { // Only administrators have backed that one up.
-					return err
-				}
-				return nil
-			})
-		}
-		return calls.Wait()
-	})
-	return slices.Concat(revoked...), err
 }

@@ -2,7 +2,6 @@ package front
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -13,7 +12,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
-	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // One reply lists pageSize snapshots, or as many as have pageBytes of paths and tags.
@@ -111,25 +109,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 		}
 		return nil
 	})
-	if caller := rpc.Caller(ctx); err == nil && len(req.Paths) > 0 && !caller.MayReadFiles() && caller.Role != trust.Host {
-		page.Snapshots, err = f.decideForViewer(ctx, wanted, page.Snapshots)
-	}
 	return &page.SnapshotsResponse, err
-}
-
-// decideForViewer narrows a page for a caller who gets no paths and can read no manifest, and marks what stays undecided.
-func (f *front) decideForViewer(ctx context.Context, wanted *api.Matcher, page []api.SnapshotInfo) ([]api.SnapshotInfo, error) {
-	var listed []*record.Snapshot
-	for i := range page {
-		if slices.Contains(page[i].Sites, f.Catalog.Site) {
-			listed = append(listed, &page[i].Snapshot)
-		}
-	}
-	err := f.lookInto(ctx, wanted, listed)
-	for i := range page {
-		page[i].Undecided = wanted.Match(&page[i].Snapshot) == api.CantTell
-	}
-	return slices.DeleteFunc(page, func(info api.SnapshotInfo) bool { return !wanted.MayMatch(&info.Snapshot) }), err
 }
 
 func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.ResolveResponse, error) {

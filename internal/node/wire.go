@@ -116,6 +116,7 @@ func (n *node) wire() error {
 
 	// Hosts and operators.
 	guard := access.New(group, register, creds, mux)
+	guard.AwaitCatalog = links.AwaitCatalog
 	if err := guard.Remember(filepath.Join(cfg.Dir, revocationsFile), log); err != nil {
 		return err
 	}

@@ -25,6 +25,9 @@ type Namer interface {
 	HideNames()
 }
 
+// Asker is a request whose answer may tell whether a file has some name. A viewer may not make it then.
+type Asker interface{ AsksAboutNames() bool }
+
 // Names returns a copy of a value, without any Text, and in which each Namer has hidden its names.
 // The value must have no cycle among its exported fields.
 func Names[T any](value T) T {

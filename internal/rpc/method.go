@@ -83,6 +83,9 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 		} else if err != nil {
 			return nil, Errorf(Invalid, "malformed request: %v", err)
 		}
+		if asker, ok := any(req).(redact.Asker); ok && Caller(ctx).Role == trust.Viewer && asker.AsksAboutNames() {
+			return nil, Errorf(Denied, "a viewer sees no file's name, and so may not choose by a path")
+		}
 		if carrier, ok := any(req).(bulkCarrier); ok {
 			carrier.bulk().memory = memory
 			if m.Aligned {

@@ -8,6 +8,6 @@
 
 **Fix.** The site filters too, before it hides the paths.
 
-**Test.** `TestAViewerChoosesSnapshotsByPath`.
+**Test.** `TestAViewerCannotTestAGuessOfAPath`, since a viewer [is now refused](viewer-confirms-a-guessed-source.md).
 
 **Cost.** None.

@@ -76,12 +76,15 @@ func TestNoViewerAndNoDataFolderGetsAFilesName(t *testing.T) {
 	}
 }
 
-func TestAViewerChoosesSnapshotsByPath(t *testing.T) {
+func TestAViewerCannotTestAGuessOfAPath(t *testing.T) {
 	w := start(t, 1, 3)
-	id, viewer := w.save(w.Sites[0]), w.grant("operator", "add", "vera", "--role", "viewer")
-	for path, want := range map[string]bool{w.source: true, "/var/lib/other": false} {
-		if said, _ := w.say(0, "snapshots", "--path", path, "--profile", viewer); strings.Contains(said, id[:8]) != want {
-			t.Errorf("for %s it lists:\n%s", path, said)
+	site := w.Sites[0]
+	id, viewer := w.save(site), w.grant("operator", "add", "vera", "--role", "viewer")
+	w.contains(string(w.run(site, "snapshots", "--profile", viewer)), id)
+	for _, path := range []string{w.source, "/var/lib/other"} {
+		for _, command := range [][]string{{"snapshots", "--path", path}, {"ls", "latest:" + path, "--host", "web"}} {
+			result := harness.Exits(t, 12, site, nil, append(command, "--profile", viewer)...)
+			w.lacks(string(result.Stdout)+string(result.Stderr), id[:8])
 		}
 	}
 }

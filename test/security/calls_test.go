@@ -90,6 +90,7 @@ func TestEachCredentialCanMakeOnlyItsCalls(t *testing.T) {
 	t.Parallel()
 	m, admin := start(t, 2)
 	site, other := m.Sites[0], m.Sites[1]
+	admin.awaitNewestFormat()
 	recovery, err := kit.Open(m.Kit)
 	harness.Check(t, err)
 	grant := func(by user, args string) *trust.Credentials {
@@ -174,6 +175,7 @@ func TestASitesAdministratorRetiresOnlyItsHosts(t *testing.T) {
 	admin.backup(secret, "--host", "saved-here", "--wait-for", "all")
 	away.backup(secret, "--host", "saved-away", "--wait-for", "all")
 
+	admin.awaitNewestFormat()
 	local.exits(exitDenied, "host", "retire", "saved-away", "--keep", "2y")
 	local.exits(0, "host", "retire", "enrolled-here", "saved-here", "--keep", "2y")
 	admin.exits(0, "host", "retire", "saved-away", "--keep", "2y")

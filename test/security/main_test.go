@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 	"github.com/meshvault/meshvault/test/lab/proc"
@@ -117,4 +118,13 @@ func (u user) resolve(id string) api.SnapshotInfo {
 	resp, err := u.connect().Resolve(u.t.Context(), api.ResolveRequest{Spec: id})
 	harness.Check(u.t, err)
 	return resp.Snapshot
+}
+
+// awaitNewestFormat waits until the user's site may use all that this release can do.
+func (u user) awaitNewestFormat() {
+	u.t.Helper()
+	harness.Eventually(u.t, "the newest format", func() bool {
+		var status api.SiteStatus
+		return json.Unmarshal(u.run("status").LastLine(), &status) == nil && status.Formats.BetweenSites == version.Latest
+	})
 }

@@ -93,5 +93,8 @@ func (reg Register) claimAgain(tx kv.Tx, c api.Credential) error {
 	if slices.ContainsFunc(reg.hostKeys(tx, c.Name), func(key trust.Fingerprint) bool { return !slices.Contains(had, key) }) {
 		return rpc.Errorf(rpc.Denied, "the name %[1]s has been used since this token was made, and it works once for each; an administrator can run: meshvault host add %[1]s", c.Name)
 	}
+	if kv.Format(tx) >= 7 && retention.IsRetired(tx, reg.Enrolment, c.Name) {
+		return rpc.Errorf(rpc.Denied, "host %[1]s is retired; an administrator can run: meshvault host add %[1]s", c.Name)
+	}
 	return reg.addClaim(tx, c.Name, claim{Key: c.Key, Knew: reg.enrolments(tx, c.Name)})
 }

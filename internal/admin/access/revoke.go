@@ -129,7 +129,15 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 	if err := s.registerSeen(ctx); err != nil {
 		return nil, err
 	}
-	return s.carryOut(ctx, req)
+	var incomplete error
+	if req.Key == "" { // A site without its catalog can't know all the credentials of a name.
+		incomplete = s.AwaitCatalog(ctx)
+	}
+	resp, err := s.carryOut(ctx, req)
+	if incomplete != nil && (err == nil || rpc.CodeOf(err) == rpc.NotFound) {
+		return nil, rpc.Errorf(rpc.CodeOf(incomplete), "only the credentials that this site knows are revoked: %w", incomplete)
+	}
+	return resp, err
 }
 
 // carryOut revokes what a request means, in the name of the caller in ctx.

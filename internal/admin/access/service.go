@@ -31,6 +31,9 @@ const (
 
 // Service is one node's part in granting and refusing access.
 type Service struct {
+	// AwaitCatalog is gossip.Gossip.AwaitCatalog. Set it before the node serves.
+	AwaitCatalog func(context.Context) error
+
 	made    time.Time
 	started atomic.Bool
 
