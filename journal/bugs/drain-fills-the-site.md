@@ -10,4 +10,4 @@
 
 **Test** `TestADrainThatWouldFillTheSiteIsRefused` and `TestADrainMovesNothingUnlessAllOfItFits`.
 
-**Cost** The estimate counts garbage, so a drain may need a `gc` first. It adds up the nodes' room, and so can be too hopeful where their sizes differ much.
+**Cost** The estimate counts garbage, so a drain may need a `gc` first. It does not weigh racks. Its first version added up the nodes' room, and a second tester filled a site with one large node. No node now counts for more than one shard of each pack.

@@ -148,10 +148,28 @@ func Outlasts(nodes int, members []Member) int {
 // wantedVoters is how many members should vote. Both nodes of a site of two do,
 // so that no commit rests on one disk.
 func (r membership) wantedVoters() int {
-	if voters := 2*Outlasts(len(r.Members), r.Members) + 1; len(r.Members) >= voters {
-		return voters
+	const most, usual = 2*pack.MaxSpares + 1, 2*pack.Spares + 1
+	switch {
+	case len(r.Members) >= 9:
+		return most
+	case Outlasts(r.staying(), r.Members) == pack.MaxSpares && (r.spreads(most) || !r.spreads(usual)):
+		return most // At so small a site nearly all then vote, which must not give one rack the majority.
+	case len(r.Members) >= usual:
+		return usual
 	}
 	return min(len(r.Members), 3)
+}
+
+// spreads reports whether so many of the members that stay can vote with no majority in one rack or machine.
+func (r membership) spreads(voters int) bool {
+	layout, votes, seats := LayoutOf(r.Members), map[string]int{}, 0
+	for _, m := range r.Members {
+		if in := layout.Domain(m.Place()); !m.Draining && votes[in]+1 < quorum(voters) {
+			votes[in]++
+			seats++
+		}
+	}
+	return seats >= voters
 }
 
 func quorum(voters int) int { return voters/2 + 1 }

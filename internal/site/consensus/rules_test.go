@@ -366,3 +366,17 @@ func TestASiteOfEightGetsSevenVotersOnceNoNodeRunsRelease06(t *testing.T) {
 		t.Errorf("with all nodes upgraded, %d should vote", got)
 	}
 }
+
+func TestSevenVoteOnlyIfThatGivesNoRackAndNoDrainedNodesTheMajority(t *testing.T) {
+	// Each letter is a node's rack. A capital one is draining.
+	for racks, want := range map[string]int{"aaabbbc": 7, "aaaabbc": 5, "aaaabbcc": 7, "aaaaabcd": 5, "aaaaaaa": 7, "aaaaabc": 7, "aaaAAAA": 5} {
+		members, _ := site(len(racks))
+		for i, rack := range racks {
+			m := &members.Members[i]
+			m.Latest, m.Rack, m.Draining = 7, strings.ToLower(string(rack)), rack < 'a'
+		}
+		if got := members.wantedVoters(); got != want {
+			t.Errorf("of %s, %d should vote", racks, got)
+		}
+	}
+}

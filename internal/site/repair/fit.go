@@ -41,18 +41,25 @@ func (s *assessment) roomLackedByDrain() uint64 {
 	if len(staying) <= pack.Spares {
 		return 0
 	}
-	var size, kept uint64
+	var sizes []uint64
 	var fullness []float64
 	for _, n := range staying {
 		own := uint64(n.Report.Space.Used + n.Report.Space.Free)
 		if own == 0 && n.Expected() {
 			return 0
 		}
-		size, kept = size+own, kept+shard.Kept(own)
+		sizes = append(sizes, own)
 		fullness = append(fullness, float64(n.Report.Space.Used)/float64(max(own, 1)))
 	}
 	slices.Sort(fullness)
-	room := max(size-kept, uint64(fullness[len(fullness)/2]*float64(size)))
+	var room, oneShardEach uint64 // However large a node is, it holds no more than that.
+	for _, g := range s.groups {
+		data, _ := codeOn(g.Shape, pack.Spares, len(staying))
+		oneShardEach += g.Bytes / uint64(data)
+	}
+	for _, size := range sizes {
+		room += min(max(size-shard.Kept(size), uint64(fullness[len(fullness)/2]*float64(size))), oneShardEach)
+	}
 	return max(s.roomFor(pack.Spares, len(staying)), room) - room
 }
 

@@ -10,10 +10,11 @@ import (
 func TestADrainMovesNothingUnlessAllOfItFits(t *testing.T) {
 	for _, c := range []struct {
 		nodes, data, percentUsed, draining, added, gone int
-		fits                                            bool
+		large, fits                                     bool
 	}{
 		{nodes: 4, data: 2, percentUsed: 40, draining: 1, fits: true},
 		{nodes: 4, data: 2, percentUsed: 60, draining: 1},
+		{nodes: 4, data: 2, percentUsed: 60, draining: 1, large: true},
 		{nodes: 6, data: 4, percentUsed: 65, draining: 1, fits: true},
 		{nodes: 6, data: 4, percentUsed: 85, draining: 1},
 		{nodes: 4, data: 2, percentUsed: 60, draining: 1, added: 1, fits: true},
@@ -22,6 +23,9 @@ func TestADrainMovesNothingUnlessAllOfItFits(t *testing.T) {
 		{nodes: 4, data: 2, percentUsed: 60, draining: 1, added: 1, gone: 1},
 	} {
 		p := filled(c.nodes, nodeSize/100*int64(100-c.percentUsed), c.data, c.nodes)
+		if c.large {
+			p.nodes[c.nodes-1].Report.Space.Free += 4 * nodeSize
+		}
 		for range c.added {
 			p.addNode().Report.Space = spaceWith(nodeSize)
 		}

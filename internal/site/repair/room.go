@@ -57,13 +57,18 @@ func (s *assessment) affordableSpares() int {
 // roomFor returns the bytes that all packs take on so many nodes, once repair has given them that many spares. It takes no shard from a pack that has more.
 func (s *assessment) roomFor(spares, nodes int) (bytes uint64) {
 	for _, g := range s.groups {
-		data, width := g.Shape.Data, min(g.Shape.Width(), g.Shape.Data+spares, nodes)
-		if data+min(spares, pack.Spares) > nodes {
-			data, width = max(nodes-spares, 1), nodes
-		}
+		data, width := codeOn(g.Shape, spares, nodes)
 		bytes += g.Bytes / uint64(data) * uint64(max(width, len(s.holders(g.Shape, func(n *roster.Node) bool { return n != nil && n.ReportsRoom() }))))
 	}
 	return bytes
+}
+
+// codeOn returns how packs of a shape are coded on so many nodes, once they have that many spares.
+func codeOn(shape packtable.Shape, spares, nodes int) (data, width int) {
+	if shape.Data+min(spares, pack.Spares) > nodes {
+		return max(nodes-spares, 1), nodes
+	}
+	return shape.Data, min(shape.Width(), shape.Data+spares, nodes)
 }
 
 // gapsToFill returns for how many of its gaps a pack gets a shard. While nodes are down, stand-ins give it no more spares than are affordable.
