@@ -3,12 +3,14 @@ package replicate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 )
 
@@ -24,21 +26,51 @@ func (d *director) storeInKeptRoom(ctx context.Context, seal record.ID) error {
 	if err := d.roomForKeys(ctx); err != nil {
 		return err
 	}
+	nodes := &keptNodes{write: d.Store.Writer.Write, room: d.roomForKeys}
+	err := d.walkSeal(ctx, seal, nodes, func(manifest.Item) error { return nil })
+	return cmp.Or(nodes.store(d.ctx), err) // A part of a list names some objects too.
+}
+
+var errBringsData = errors.New("the seal needs more than its list of keys")
+
+// storeToShed stores the list of keys of a seal that has shrunk, at a site that has no room at all, as when other files have filled its disks.
+// That takes from the reserve for the site's own deletes, so it stops at the first object that the site lacks.
+func (d *director) storeToShed(ctx context.Context, seal record.ID) error {
+	nodes := &keptNodes{write: d.Store.Writer.WriteFreeing, room: func(context.Context) error { return nil }}
+	err := d.walkSeal(ctx, seal, nodes, func(item manifest.Item) error {
+		if item.Node {
+			return nil
+		}
+		found, err := d.Store.Locator.Have(ctx, []chunk.Name{item.Name}, d.Group.Applied())
+		if err == nil && found[0].State == store.Absent {
+			return errBringsData
+		}
+		return err
+	})
+	if errors.Is(err, errBringsData) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return nodes.store(d.ctx)
+}
+
+// walkSeal visits what a seal has and its base lacks. It gets the manifest through nodes.
+func (d *director) walkSeal(ctx context.Context, seal record.ID, nodes *keptNodes, visit func(manifest.Item) error) error {
 	v := d.look(seal, 0)
 	d.chooseBases(&v)
 	var sites []string
 	for _, p := range v.holders {
 		sites = append(sites, p.site)
 	}
-	here := d.Store.Lenient.FreshNodes()
-	nodes := &keptNodes{d: d, here: here, there: elsewhere.NodesWith(here, d.Group, d.Client, sites, d.Log)}
-	err := manifest.Diff(ctx, manifest.Narrow(nodes), v.base.Snapshot.Root, v.Snapshot.Root, func(item manifest.Item) error {
+	nodes.here = d.Store.Lenient.FreshNodes()
+	nodes.there = elsewhere.NodesWith(nodes.here, d.Group, d.Client, sites, d.Log)
+	return manifest.Diff(ctx, manifest.Narrow(nodes), v.base.Snapshot.Root, v.Snapshot.Root, func(item manifest.Item) error {
 		if item.Absent {
 			return errNoManifest
 		}
-		return nil
+		return visit(item)
 	})
-	return cmp.Or(nodes.store(d.ctx), err) // A part of a list names some objects too.
 }
 
 func (d *director) roomForKeys(ctx context.Context) error {
@@ -49,7 +81,9 @@ func (d *director) roomForKeys(ctx context.Context) error {
 
 // keptNodes is a source of manifest nodes that stores those which it has to get from other sites.
 type keptNodes struct {
-	d     *director
+	write func(context.Context, []block.Block) error
+	// room fails once no more may be stored.
+	room  func(context.Context) error
 	here  chunk.Source
 	there *elsewhere.Nodes
 	// came are yet to be stored, and size is their length.
@@ -85,7 +119,7 @@ func (k *keptNodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, erro
 	if k.size < keysBatch {
 		return nodes, nil
 	}
-	return nodes, cmp.Or(k.store(ctx), k.d.roomForKeys(ctx))
+	return nodes, cmp.Or(k.store(ctx), k.room(ctx))
 }
 
 func (k *keptNodes) store(ctx context.Context) error {
@@ -94,5 +128,5 @@ func (k *keptNodes) store(ctx context.Context) error {
 	}
 	blocks := block.Build(k.came)
 	k.came, k.size = nil, 0
-	return k.d.Store.Writer.Write(ctx, blocks)
+	return k.write(ctx, blocks)
 }

@@ -208,8 +208,13 @@ func (d *director) admit(ctx context.Context, a applicant, n *need) error {
 			leave = d.Store.Capacity.Space(ctx).Kept() / 2
 		}
 	}
+	if a.sheds > 0 && d.Store.Capacity.Space(ctx).Free == 0 {
+		if err := d.storeToShed(ctx, a.id); err != nil {
+			return err
+		}
+	}
 	fits := func(bytes uint64) bool {
-		return (a.sheds == 0 || bytes <= a.sheds) && bytes+leave < d.Store.Capacity.Space(ctx).Free
+		return a.sheds > 0 && bytes == 0 || (a.sheds == 0 || bytes <= a.sheds) && bytes+leave < d.Store.Capacity.Space(ctx).Free
 	}
 	if !fits(0) {
 		return nil
