@@ -105,7 +105,12 @@ func TestShardsThatCannotLeaveFlashGoToOtherNodesDisks(t *testing.T) {
 				s.use(st, n)
 				s.settle(c.nodes-1, "row", "x")
 				s.Eventually("spares on the disks", func() bool { return st.Copies.TakeCensus(t.Context()).Spares(st.Table.Pack(n)) >= c.spares })
-				s.Eventually("flash to be empty", func() bool { return !statecopy.AnyStuck(st.Roster.View()) })
+				for node := range c.stuck {
+					s.Eventually("flash to be empty", func() bool {
+						left, err := s.Store(node).Keeper.Shards.OnFlash(t.Context())
+						return err == nil && len(left) == 0
+					})
+				}
 				s.Expect(c.nodes-1, store.Durable, chunks)
 			})
 		}
