@@ -32,3 +32,22 @@ func TestARebuildingSiteTakesAHostThatIsLargerThanItsQuota(t *testing.T) {
 	w.run(rebuilt, hosts["db"]...)
 	w.refused(rebuilt, `quota "all"`, w.folder("db", 40)...)
 }
+
+func TestASiteThatIsNoKeeperTakesOneFullBackupWhileTheKeepersAreSilent(t *testing.T) {
+	w := start(t, 2, 3)
+	keeper, other := w.Sites[0], w.Sites[1]
+	w.place("default", "--sites", keeper.Name)
+	files, dumps := w.folder("db", 12), w.folder("db", 12)
+	for _, job := range [][]string{files, dumps} {
+		w.run(keeper, append(job, "--time", "2020-01-01")...)
+	}
+	w.run(keeper, "quota", "set", "all", "--host", "*", "--nightly", "4MiB")
+	w.eventually("the other site to know the quota", func() bool {
+		var quotas []api.Quota
+		return other.Ask(w.ctx, &quotas, "quota", "list") == nil && len(quotas) == 1
+	})
+	kill(keeper.Nodes...)
+	w.run(other, files...)
+	w.run(other, dumps...)
+	w.refused(other, `quota "all"`, w.folder("db", 12)...)
+}

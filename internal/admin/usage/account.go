@@ -118,6 +118,14 @@ func (all account) sum(match func(*attempt) bool) (total uint64) {
 	return total
 }
 
+// presumed returns what all the attempts have brought on the presumption that other sites have it.
+func (all account) presumed() (total uint64) {
+	for _, a := range all {
+		total += a.presumed
+	}
+	return total
+}
+
 // inherit charges a backup also for what it may have taken over from earlier attempts, at any site. Otherwise a
 // host could get past its quota by trying again. changed is the plain size of what differs from its base.
 func (all account) inherit(own *attempt, changed uint64) {
@@ -180,5 +188,6 @@ func (all account) shorten() account {
 	if i < 0 {
 		i, backups[1].Added, backups[1].wire = 0, backups[1].Added+all.left(backups[0]), backups[1].wire+backups[0].wire
 	}
+	backups[(i+1)%len(backups)].presumed += backups[i].presumed
 	return slices.DeleteFunc(all, func(a *attempt) bool { return a == backups[i] })
 }

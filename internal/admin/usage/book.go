@@ -164,7 +164,7 @@ func (l *book) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 		net := *u
 		net.Added -= u.Elsewhere
 		unsaved, fresh := all.sum(l.isUnsavedHere)+own.uploads.repeated, own.uploads.newPart(&net)
-		presumed := min(fresh.Added, u.Presume-min(u.Presume, own.presumed))
+		presumed := min(fresh.Added, u.Presume-min(u.Presume, all.presumed()))
 		fresh.Added -= presumed
 		if quota != nil {
 			size, freshSize := u.Sent, fresh.Sent

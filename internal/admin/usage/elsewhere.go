@@ -2,10 +2,12 @@ package usage
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -38,12 +40,23 @@ type arrears struct {
 	stage     rebuild.Stage
 }
 
-// largestUnheard returns the size of the largest snapshot that no site which has answered has.
-func (a *arrears) largestUnheard(answers map[string]*[]bool) (bytes uint64) {
+// unheard returns the size of one full backup of each job, by its largest snapshot that no site which has answered has.
+// Unless the site is rebuilding, only those count that it is not meant to have.
+func (a *arrears) unheard(answers map[string]*[]bool) (bytes uint64) {
+	type job struct {
+		dataset string
+		record.Job
+	}
+	largest := map[job]uint64{}
 	for _, e := range a.snapshots {
-		if !slices.ContainsFunc(e.Sites, func(site string) bool { return answers[site] != nil }) {
-			bytes = max(bytes, e.Snapshot.Bytes)
+		heard := slices.ContainsFunc(e.Sites, func(site string) bool { return answers[site] != nil })
+		if !heard && (a.stage != rebuild.Whole || e.State == catalog.StateElsewhere) {
+			of := job{e.Snapshot.Dataset, e.Snapshot.Job()}
+			largest[of] = max(largest[of], e.Snapshot.Bytes)
 		}
+	}
+	for _, size := range largest {
+		bytes += min(size, math.MaxUint64-bytes)
 	}
 	return bytes
 }
@@ -77,8 +90,8 @@ type Answers struct {
 
 // AskElsewhere may wait for other sites, so its caller must hold no memory that others wait for. See rpc.Aside.
 //
-// If no holder of a snapshot can say, a site that is rebuilding presumes that the host has not changed.
-// No other does, since a host can choose its site, and the size that it reports.
+// If no holder of a snapshot can say, a site that is rebuilding, or that does not keep the host, presumes that the host has not changed.
+// One that only lags does not, since a host can choose its site, and the size that it reports.
 func (s *Service) AskElsewhere(ctx context.Context, host string, names []chunk.Name) *Answers {
 	if host == "" {
 		return &Answers{}
@@ -98,9 +111,7 @@ func (s *Service) AskElsewhere(ctx context.Context, host string, names []chunk.N
 			all.held[names[i]] = all.held[names[i]] || (*answer)[i]
 		}
 	}
-	if owed.stage != rebuild.Whole {
-		all.presume = owed.largestUnheard(answers)
-	}
+	all.presume = owed.unheard(answers)
 	return all
 }
 

@@ -41,7 +41,7 @@ var keepCommand = consensus.Change("usage/keep", func(tx kv.Tx, hosts *[]keptHos
 // isAllInCatalog reports whether the catalog says all that there is to know of an attempt, which then leaves the book.
 // Otherwise every upload would look up each of a host's backups of the last day, and write it to the log again.
 func (a *attempt) isAllInCatalog() bool {
-	return a.Saved && !a.Objects && len(a.Took) == 0 && a.told == 0
+	return a.Saved && !a.Objects && len(a.Took) == 0 && a.told == 0 && a.presumed == 0
 }
 
 // encodeKept includes the recent uploads, since those may fail with the leader and come again.

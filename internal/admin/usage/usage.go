@@ -73,7 +73,7 @@ type Upload struct {
 	// Asked stays there too. If it is nil, Charge asks.
 	Asked *Answers `cbor:"-"`
 	// Charge sets these. Elsewhere is the part of Added that other sites have, and Presume
-	// how much of the whole backup they are taken to have if they can't be asked.
+	// how much of a night's backups they are taken to have if they can't be asked.
 	Elsewhere, Presume uint64
 	// Behind means that the site has yet to fetch some of the host's snapshots.
 	Behind bool
