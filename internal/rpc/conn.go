@@ -21,6 +21,8 @@ const (
 	smallPart = 2 << 10
 	// A patient reader sleeps until all that it expects has come, or wakeBytes of it.
 	wakeBytes = 1 << 20
+	// lastChance is how long a write is tried once more, after its patience has ended.
+	lastChance = time.Second
 )
 
 // socket is the connection below TLS.
@@ -125,13 +127,19 @@ func (s *socket) sendPatiently(p []byte) (sent int, err error) {
 	if s.patience == 0 {
 		return s.Conn.Write(p)
 	}
-	for {
-		_ = s.SetWriteDeadline(time.Now().Add(s.patience)) // Writing reports a closed connection.
+	// Linux wakes a writer only once a third of the socket's buffer is free. So a slow line's progress shows only in one more write.
+	for idle := false; ; {
+		limit := s.patience
+		if idle {
+			limit = lastChance
+		}
+		_ = s.SetWriteDeadline(time.Now().Add(limit)) // Writing reports a closed connection.
 		n, err := s.Conn.Write(p[sent:])
 		sent += n
-		if n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		if n == 0 && idle || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return sent, err
 		}
+		idle = n == 0
 	}
 }
 

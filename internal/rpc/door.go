@@ -14,6 +14,10 @@ import (
 // maxPerDoorUser bounds the connections of one user of the Door. One more closes the oldest.
 const maxPerDoorUser = 1 << 11
 
+// doorUnsent bounds what waits unsent in a socket of the Door. A write that waits then ends once
+// the client has taken half of that, and not a third of a buffer of megabytes, so a slow client is told from a stalled one.
+const doorUnsent = 128 << 10
+
 // Door is a protocol over HTTP that shares the node's port, and authenticates its own users.
 // It gets the requests that it claims, that no page matches or that come over TLS 1.2, with their paths uncleaned and their bodies unbounded.
 type Door interface {
@@ -55,7 +59,10 @@ type connKey struct{}
 func Authenticated(ctx context.Context, user string) {
 	if c, ok := ctx.Value(connKey{}).(*acceptedConn); ok {
 		c.moveTo(trust.Fingerprint("door "+user), maxPerDoorUser)
-		control(c.socket.Conn, func(socket uintptr) { dropAfter(socket, idleTimeout) })
+		control(c.socket.Conn, func(socket uintptr) {
+			dropAfter(socket, idleTimeout)
+			limitUnsent(socket, doorUnsent)
+		})
 	}
 }
 

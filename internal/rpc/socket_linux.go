@@ -27,7 +27,11 @@ func tuneForWAN(socket uintptr) {
 	}
 	dropWhenSilent(socket)
 	// Unsent data waits in the process, where a call can still be cancelled.
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, leastUnsent)
+	limitUnsent(socket, leastUnsent)
+}
+
+func limitUnsent(socket uintptr, bytes int) {
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
 }
 
 // dropAfter limits the wait for data that is not acknowledged, or not taken.

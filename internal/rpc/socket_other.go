@@ -9,6 +9,7 @@ import (
 )
 
 func tuneForWAN(uintptr)                                {}
+func limitUnsent(uintptr, int)                          {}
 func dropAfter(uintptr, time.Duration)                  {}
 func roundTrips(net.Conn) (least, lately time.Duration) { return 0, 0 }
 func sendingOf(net.Conn) Sending                        { return Sending{} }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
+	"os"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -253,5 +255,37 @@ func TestCallsThatWaitForAnotherSiteLeaveTheirLine(t *testing.T) {
 			t.Errorf("they took %v", took)
 		}
 		expectNothingHeld(t, n)
+	})
+}
+
+// unwoken is a socket whose line carries a little while a writer waits, and too little to wake it.
+type unwoken struct {
+	net.Conn
+	deadline time.Time
+	room     int
+}
+
+func (c *unwoken) SetWriteDeadline(at time.Time) error {
+	c.deadline = at
+	return nil
+}
+
+func (c *unwoken) Write(p []byte) (int, error) {
+	n := min(len(p), c.room)
+	c.room -= n
+	if n == len(p) {
+		return n, nil
+	}
+	time.Sleep(time.Until(c.deadline))
+	c.room += 1000
+	return n, os.ErrDeadlineExceeded
+}
+
+func TestALineTooSlowToWakeItsWriterIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &socket{Conn: &unwoken{}, patience: stallTimeout}
+		if n, err := s.Write(make([]byte, 5000)); n != 5000 || err != nil {
+			t.Errorf("it wrote %d bytes: %v", n, err)
+		}
 	})
 }
