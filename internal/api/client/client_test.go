@@ -3,6 +3,9 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -337,5 +340,42 @@ func TestAWaitForOtherSitesOutlastsItsOwn(t *testing.T) {
 		if listed, err := away.Await(t.Context(), &api.SnapshotInfo{ID: [32]byte{1}}, 2, other); err != nil || len(listed) != 2 {
 			t.Errorf("the wait ends with %v, %v", listed, err)
 		}
+	})
+}
+
+func TestAPausedRackCostsANewClientSecondsWhereverItBegins(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		mesh := rpctest.NewMemoryMesh(t)
+		var addrs []string
+		for i := range 12 {
+			server := mesh.Serve("s", fmt.Sprint("s-", i))
+			api.Ping.Handle(server.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) {
+				return &api.PingResponse{Ready: true}, nil
+			})
+			which.Handle(server.Mux, func(context.Context, *rpc.Empty) (*int, error) { return &i, nil })
+			addrs = append(addrs, server.Addr)
+		}
+		dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if slices.Contains(addrs[:4], addr) {
+				unanswered, _ := net.Pipe()
+				context.AfterFunc(t.Context(), func() { _ = unanswered.Close() })
+				return unanswered, nil
+			}
+			return mesh.Dial(ctx, network, addr)
+		}
+		var calls sync.WaitGroup
+		for range 4 * len(addrs) {
+			time.Sleep(time.Microsecond) // The time chooses the first node.
+			c := rpc.NewClient(mesh.Host("h"), rpc.Options{Site: "s", Dial: dial})
+			t.Cleanup(c.Close)
+			site := client.New("s", c, addrs)
+			calls.Go(func() {
+				began := time.Now()
+				if _, err := client.Call(t.Context(), site, which, nil); err != nil || time.Since(began) > 10*time.Second {
+					t.Errorf("a call took %v: %v", time.Since(began), err)
+				}
+			})
+		}
+		calls.Wait()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -334,6 +335,28 @@ func (s *Site) suspect(n *node, failed bool) {
 				s.ping(other)
 			}
 		}
+	} else if s.queuing() {
+		s.scout()
+	}
+}
+
+// scout is for a site whose nodes take connections, and have yet to answer. Its silent nodes may be one paused rack,
+// so the next choice is a random one. From the second on, two more are pinged. Pinging all would swell a crowd. The caller holds s.mu.
+func (s *Site) scout() {
+	const scouts = 2
+	s.turn = rand.N(len(s.nodes))
+	var untried []*node
+	silent := 0
+	for _, n := range slices.Concat(s.nodes[s.turn:], s.nodes[:s.turn]) {
+		switch {
+		case n.calls > 0 && !n.failed.IsZero():
+			silent++
+		case n.calls == 0 && n.failed.IsZero():
+			untried = append(untried, n)
+		}
+	}
+	for i := 1; silent >= 2 && i <= scouts && i < len(untried); i++ { // The call itself goes to the first.
+		s.ping(untried[i])
 	}
 }
 
