@@ -51,6 +51,31 @@ In tests, `budget.InOrder` makes every call of a host or an operator panic if it
 An S3 request streams, and already kept only memory for which nobody waits. But 2,048 stalled requests used that up, and all others got 503.
 Now a newcomer takes the place of a request for which the node is waiting, if that one's client has been silent for ten seconds, or if it is slow and its owner has more requests than the newcomer's. The client repeats it, as it would after a 503. An owner's oldest request is never cut off while it moves, so a slow owner finishes.
 
+## What was measured
+
+`BenchmarkSlowHosts` in `test/e2e`, once, on 32 idle cores. Three nodes share one disk. Each of 500 hosts has three uploads of 16 MB or six reads of 8 MB on their way, and they are frozen or share 10 Mbit/s.
+From three seconds after they all begin, another host backs up and restores 20 MB nine times. Times are seconds: the median, and the worst.
+
+| Beside | Backup | Restore | `status` | Largest node, MB |
+|---|---|---|---|---|
+| Nothing | 0.17 to 0.20 | 0.07 to 0.08 | 0.03 | |
+| Frozen uploads | 0.25, 0.45 | 0.11, 0.15 | 0.03, 0.05 | 373 |
+| Thin uploads | 0.21, 0.30 | 0.09, 0.14 | 0.03, 0.03 | 363 |
+| Frozen reads | 0.32, **6.0** | 0.12, **1.2** | 0.03, 0.12 | 982 |
+| Thin reads | 0.26, **5.4** | 0.09, **1.5** | 0.03, 0.07 | 1,031 |
+
+No slow host's call failed. The medians are within twice the time alone, but the worst beside reads are not. A node learns that a host is slow only once it has read a reply for it, so 500 restores that begin in one second make the site read and spool 24 GB. That is the likely cause, and was not traced.
+
+The lab's `mixed` night, three runs each in turn, showed no cost beyond their spread:
+
+| | Before | After |
+|---|---|---|
+| Last snapshot everywhere, s | 4.8, 4.9, 6.6 | 5.0, 5.7, 5.7 |
+| Last commit, s | 3.0, 3.1, 6.3 | 3.0, 3.1, 5.5 |
+| Nodes' processor time, s | 76, 78, 89 | 75, 76, 81 |
+
+S3 beside a crowd, and a spool on a spinning disk, were not timed.
+
 ## What it costs
 
 - Beyond 128 MiB each way, a slow host's bytes are written once more, to the data folder. The page cache takes them unless they stay for half a minute.

@@ -25,6 +25,15 @@ import (
 // lastSteps is how long a run needs to end its hooks and tell a site, and its process to end.
 const lastSteps = time.Minute
 
+// A process sends a note each second, and is killed if none has come at silentLooks looks in a row.
+// Looks are counted, and not time, so that a suspended machine does not kill its runs when it wakes.
+const silentLooks = 300
+
+// lookEvery is changed only by tests.
+var lookEvery = time.Second
+
+var errNoNotes = errors.New("it was stopped or frozen for minutes, and was killed, so its hook after may not have run")
+
 type order struct {
 	Job api.AgentJob
 	// Dir is the agent's.
@@ -66,16 +75,47 @@ func follow(ctx context.Context, cmd *exec.Cmd, o order, progress func(api.RunPr
 	}
 	_ = json.NewEncoder(in).Encode(o) // Wait says why the process does not read.
 	defer context.AfterFunc(ctx, func() { _ = in.Close() })()
+	heard, killed := make(chan struct{}, 1), make(chan bool, 1)
+	go func() {
+		silent := fallsSilent(heard)
+		if silent {
+			_, _ = cmd.Process.Kill(), out.Close() // Either ends the reading.
+		}
+		killed <- silent
+	}()
 	for notes, n := json.NewDecoder(out), new(note); outcome == nil && notes.Decode(n) == nil; outcome = n.Outcome {
+		wait.Wake(heard)
 		progress(n.Progress)
 	}
+	close(heard)
 	ended := make(chan error, 1)
 	go func() { ended <- cmd.Wait() }()
 	select {
 	case err = <-ended:
 	case <-time.After(lastSteps): // The kernel keeps a process that waits for a dead disk.
 	}
+	if <-killed {
+		err = errNoNotes
+	}
 	return outcome, err
+}
+
+// fallsSilent returns false once heard is closed.
+func fallsSilent(heard <-chan struct{}) bool {
+	look := time.NewTicker(lookEvery)
+	defer look.Stop()
+	for looks := 0; looks < silentLooks; {
+		select {
+		case _, open := <-heard:
+			if !open {
+				return false
+			}
+			looks = 0
+		case <-look.C:
+			looks++
+		}
+	}
+	return true
 }
 
 var errAgentStopped = errors.New("the agent is stopping")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"os/exec"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -49,5 +50,18 @@ func TestOnlyARunWithoutProgressIsStopped(t *testing.T) {
 				t.Errorf("the %s run ended after %v, and not %v: %v", c.name, took, c.want, err)
 			}
 		})
+	}
+}
+
+func TestAProcessThatSendsNoNotesIsKilled(t *testing.T) {
+	sleep, err := exec.LookPath("sleep")
+	if err != nil {
+		t.Skip("this needs sleep")
+	}
+	lookEvery = time.Millisecond
+	defer func() { lookEvery = time.Second }()
+	outcome := InProcess([]string{sleep, "3600"}, t.TempDir(), io.Discard)(t.Context(), api.AgentJob{}, func(api.RunProgress) {})
+	if outcome.State != api.RunFailed || !strings.Contains(outcome.Message, errNoNotes.Error()) {
+		t.Errorf("the run ended as %+v", outcome)
 	}
 }

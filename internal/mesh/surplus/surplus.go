@@ -178,7 +178,9 @@ func (w *watch) advance(c *catalog.Catalog, r kv.Reader) {
 func (s *Service) lead(ctx context.Context) {
 	var vetting sync.WaitGroup
 	defer vetting.Wait()
-	vetting.Go(func() { s.vet(ctx) })
+	for range vetLanes {
+		vetting.Go(func() { s.vet(ctx) })
+	}
 	var w watch
 	for rest := leastRest; wait.Sleep(ctx, rest); {
 		s.config.Group.Look(func(r kv.Reader) { w.advance(s.config.Catalog, r) })

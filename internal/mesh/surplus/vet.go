@@ -19,56 +19,72 @@ import (
 // vettedLife is how long such a look counts. It may take hours, so the asker comes back for the result.
 const vettedLife = 10 * time.Minute
 
+// vetLanes is how many looks run at once, each at another dataset. So one huge snapshot does not hold up all the small ones.
+const vetLanes = 2
+
+// look is a snapshot that is wanted.
+type look struct {
+	id      record.ID
+	dataset catalog.DatasetName
+}
+
 // vetter is the leader's list of snapshots to look at.
 type vetter struct {
 	wake chan struct{}
 
 	mu sync.Mutex
 	// wanted are those of the latest questions, in their order.
-	wanted []record.ID
-	sound  map[record.ID]time.Time
+	wanted []look
+	// running are those of them that a lane has taken.
+	running []look
+	sound   map[record.ID]time.Time
 }
 
 // sift returns those of the snapshots that have been found sound, and has the others looked at.
-func (v *vetter) sift(ids []record.ID) (sound []record.ID) {
+func (v *vetter) sift(looks []look) (sound []record.ID) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	maps.DeleteFunc(v.sound, func(_ record.ID, at time.Time) bool { return time.Since(at) > vettedLife })
-	for _, id := range ids {
-		if _, is := v.sound[id]; is {
-			sound = append(sound, id)
-		} else if len(v.wanted) < 2*batch && !slices.Contains(v.wanted, id) {
-			v.wanted = append(v.wanted, id)
+	for _, l := range looks {
+		if _, is := v.sound[l.id]; is {
+			sound = append(sound, l.id)
+		} else if len(v.wanted) < 2*batch && !slices.Contains(v.wanted, l) {
+			v.wanted = append(v.wanted, l)
 			wait.Wake(v.wake)
 		}
 	}
 	return sound
 }
 
-// first returns the snapshot to look at, or false. It stays wanted until end.
-func (v *vetter) first() (id record.ID, found bool) {
+// next returns the first snapshot of a dataset that no lane is at, or false. It stays wanted until end.
+func (v *vetter) next() (look, bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if len(v.wanted) == 0 {
-		return id, false
+	for _, l := range v.wanted {
+		if !slices.ContainsFunc(v.running, func(other look) bool { return other.dataset == l.dataset }) {
+			v.running = append(v.running, l)
+			wait.Wake(v.wake) // There may be more, for another lane.
+			return l, true
+		}
 	}
-	return v.wanted[0], true
+	return look{}, false
 }
 
-func (v *vetter) end(sound bool) {
+func (v *vetter) end(l look, sound bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if sound {
-		v.sound[v.wanted[0]] = time.Now()
+		v.sound[l.id] = time.Now()
 	}
-	v.wanted = v.wanted[1:]
+	ended := func(other look) bool { return other == l }
+	v.wanted, v.running = slices.DeleteFunc(v.wanted, ended), slices.DeleteFunc(v.running, ended)
 }
 
-// vet looks at the wanted snapshots until ctx ends. Each is checked as its difference from the last, if that is of its dataset.
+// vet is one lane. It looks at the wanted snapshots until ctx ends. Each is checked as its difference from the last, if that is of its dataset.
 func (s *Service) vet(ctx context.Context) {
 	var last catalog.Entry
 	for ctx.Err() == nil {
-		id, found := s.vetter.first()
+		l, found := s.vetter.next()
 		if !found {
 			last = catalog.Entry{}
 			wait.Nap(ctx, time.Hour, s.vetter.wake)
@@ -76,7 +92,7 @@ func (s *Service) vet(ctx context.Context) {
 		}
 		var e catalog.Entry
 		s.config.Group.Look(func(r kv.Reader) {
-			e, _ = s.config.Catalog.Snapshots.Lookup(r, id)
+			e, _ = s.config.Catalog.Snapshots.Lookup(r, l.id)
 			last, _ = s.config.Catalog.Snapshots.Lookup(r, last.ID)
 		})
 		if !last.Listed() || last.Snapshot.Host != e.Snapshot.Host || last.Snapshot.Dataset != e.Snapshot.Dataset {
@@ -86,7 +102,7 @@ func (s *Service) vet(ctx context.Context) {
 		if last = (catalog.Entry{}); sound {
 			last = e
 		}
-		s.vetter.end(sound)
+		s.vetter.end(l, sound)
 	}
 }
 
@@ -94,12 +110,13 @@ func (s *Service) vet(ctx context.Context) {
 func (s *Service) vetted(r kv.Reader, shown []record.ID) []record.ID {
 	c := s.config.Catalog
 	placed := c.Mesh.Placement(r)
-	var shared, alone []record.ID
+	var shared []record.ID
+	var alone []look
 	for _, id := range shown {
 		if e, _ := c.Snapshots.Lookup(r, id); len(placed.Keepers(e.Snapshot.Host)) > 1 {
 			shared = append(shared, id)
 		} else {
-			alone = append(alone, id)
+			alone = append(alone, look{id, catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset}})
 		}
 	}
 	return append(shared, s.vetter.sift(alone)...)
