@@ -26,16 +26,20 @@ The node tells the leader the earliest time at which the client may have left. T
 
 The proof of life is the next try. It comes on a new connection, and so ends no silence, whatever its clock, key or signature. A client that pauses in every body would still starve beside a busy key. So bytes that were refused for a pause pass when they are sent again after that refusal.
 
-I first meant to rank a doubtful write by the earliest time at which it may have been sent. A living client with a clock that is a second slow would then lose to its own earlier write at another site. So the rank moves back only by the delay that is certain.
+In a bucket without versions, a write whose body paused needs no refusal. The other write overlapped it, so it counts as the earlier of the two.
 
-A tester broke the first version in two ways:
+The later write may be at a site whose writes have yet to arrive. So a write whose date shows a delay of over two seconds is refused whatever its key holds.
+
+A tester broke the first version in four ways:
 
 - A connection's first request had waited out a cut, so its client's clock counted as six seconds slow, and a later request that was held up for four looked new. A wrong clock is now believed only after two dates that agree.
 - rclone at 40 kB/s pauses before every read. Its whole upload counted as one silence, and another host's deletes made the leader forget both the key and the refusal, so no try passed. Only the body's last bytes count now, and each bucket has a memory of its own.
+- I moved a write's rank back by the delay that its date showed. A client whose clock was set right then lost to its own earlier write at another site. No rank depends on a client's clock now.
+- The repeat of a refused body was itself given up in a second cut, and passed. Without versions it now counts as the earlier write. With versions or a condition it still passes, since nothing tells it from a slow client.
 
 ## What it costs, and what is left
 
-A request that came in good time costs two readings of the clock for each read of its body. A living client gets one 503 if its request looks held up and its key has just changed, or the site has just had an election.
+A request that came in good time costs two readings of the clock for each read of its body. A living client gets one 503 if its request looks held up and its key has just changed, if the site has just had an election, or if the network has held it up for over two seconds.
 
 Dates have whole seconds. A request that arrives within 1.25 s of being signed can pass for a new one, or within 2.25 s if its client's clock is wrong. So can one that was given up within half a second.
 A proxy that ends TLS and shares its connections among clients hides their silences. The packaged HAProxy does not.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 )
 
@@ -14,22 +15,27 @@ import (
 var errHeldUp = s3err.Rebuilding.Withf("The request was held up on its way, and the object may have changed meanwhile. Try again.")
 
 // judgeDelay returns errHeldUp if an order's client may have left before a later change of its target, or if the leader can't tell.
-func (r *referee) judgeDelay(o *order, at position, t target) error {
+// If that change has replaced the object while the order's body was under way, the order counts as the earlier of the two.
+func (r *referee) judgeDelay(o *order, at position, t target, info bucket.Info) (earlier bool, _ error) {
 	if at.Doubt == 0 {
-		return nil
+		return false, nil
 	}
 	left := at.After - at.Doubt
 	if at.Term != r.term.id || left < 0 {
-		return errHeldUp
+		return false, errHeldUp
 	}
 	changed, err := r.changedAfter(o, t, left)
 	if err != nil || !changed {
-		return err
+		return false, err
+	}
+	last, _ := r.term.marks.of(t.object())
+	if last = last.with(r.drafted[t.object()]); at.InBody && o.replaces(info) && last.at > left && last.replaced == last.changed {
+		return true, nil
 	}
 	if body := (sentBody{t, o.etag()}); at.InBody && body.etag != "" && r.term.past.repeats(body, left, r.term.age()) {
-		return nil
+		return false, nil
 	}
-	return errHeldUp
+	return false, errHeldUp
 }
 
 // changedAfter reports whether a target may have changed since some time in the leader's term.

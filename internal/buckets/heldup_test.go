@@ -107,9 +107,25 @@ func TestAWriteThatTheNetworkHasHeldUpUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
-func TestAClientThatPausesInEachBodyGetsThroughToABusyKey(t *testing.T) {
+func TestABodyThatWasHeldUpCountsAsTheEarlierWriteEachTime(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s, _ := start(t, 1, bucket.Settings{})
+		s.awaitFormat()
+		for range 2 {
+			time.Sleep(time.Second)
+			delay := bucket.Delay{Left: time.Now(), InBody: true}
+			time.Sleep(time.Second)
+			s.apply(putOf("k", "later"))
+			if err := s.arriveAfter(delay, putOf("k", "slow")); err != nil || s.etagOf("k") != "later" {
+				t.Errorf("the key has %q: %v", s.etagOf("k"), err)
+			}
+		}
+	})
+}
+
+func TestAClientThatPausesInEachBodyGetsThroughToABusyKey(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{Versioning: bucket.Enabled})
 		s.awaitFormat()
 		pause := func() bucket.Delay {
 			time.Sleep(time.Second)

@@ -137,8 +137,8 @@ func (r *referee) judge(o *order, at position, info bucket.Info) (earlier bool, 
 	if !ok || at.Number == 0 || o.deletesOneVersion() {
 		return false, nil
 	}
-	if err := r.judgeDelay(o, at, t); err != nil {
-		return false, err
+	if earlier, err := r.judgeDelay(o, at, t, info); earlier || err != nil {
+		return earlier, err
 	}
 	last, forgotten := r.term.marks.of(t.object())
 	last = last.with(r.drafted[t.object()])

@@ -1,7 +1,10 @@
 package buckets_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -84,6 +88,32 @@ func TestAKeeperGoesOnWithoutWritesThatNoMemberHasAndErasesNone(t *testing.T) {
 		}
 		meshtest.Ask(a.Site, api.AcceptBucketLoss, named)
 		a.Eventually("the end of the warning", func() bool { return !strings.Contains(a.warnings(), "had shown") })
+	})
+}
+
+func TestAKeeperGoesOnWithoutLostWritesWhileAnotherSiteIsAlwaysAhead(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, c, m := leaveBehindACut(t)
+		m.Heal()
+		reach(m, 0, 2)
+		c.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+			if slices.Contains([]string{"/v1/mesh/segment", "/v1/mesh/plan"}, call.Path) {
+				time.Sleep(2 * time.Second)
+			}
+			return handle()
+		})
+		a.Intercept(meshtest.Refuse("/v1/mesh/news", "/v1/mesh/push"))
+		a.giveTo(a, c)
+		meshtest.Ask(a.Site, api.RetireSites, api.RetireRequest{Sites: []string{b.Catalog.Site}, Force: true})
+		for n := 0; ; n++ {
+			_, _ = c.tryPut(fmt.Sprint(n), noise(byte(n), 1000)) // It refuses while it goes by the first rule.
+			time.Sleep(time.Second / 2)
+			if _, err := a.get(a.Follower(), "apart"); err == nil {
+				return
+			} else if n == 120 {
+				t.Fatal(err)
+			}
+		}
 	})
 }
 

@@ -2,10 +2,10 @@ package s3
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/s3/sigv4"
 )
 
@@ -18,9 +18,15 @@ const (
 	quickestGiveUp = 500 * time.Millisecond
 	// A request that was not held up arrives within dateSlack of its date, which has whole seconds.
 	dateSlack = 1250 * time.Millisecond
+	// A write whose date shows that the network has held it up for longDelay is refused whatever its key holds,
+	// since its client may have gone on at a site whose writes have yet to arrive.
+	longDelay = 2 * time.Second
 	// tailBytes is more than a client's kernel sends again after a cut before it hangs up.
 	tailBytes = 256 << 10
 )
+
+// errLongDelay has the code that also closes the connection.
+var errLongDelay = s3err.Rebuilding.Withf("The request was held up on its way. Try again.")
 
 // Connection is what the handler remembers of the requests on one connection. The zero value has had none.
 type Connection struct {
@@ -59,7 +65,7 @@ func (c *Connection) delayOf(claim *sigv4.Claim, idle, now time.Time) (d delay) 
 			if signed := claim.Signed().Add(least); signed.After(idle) && lag >= least {
 				sentAfter = signed
 			}
-			d.sure = max(min(lag-c.lag-time.Second, now.Sub(idle)), 0)
+			d.byDate = min(lag-c.lag-time.Second, now.Sub(idle))
 		}
 		if lag >= least && lag <= most+dateSlack {
 			return delay{}
@@ -75,8 +81,8 @@ func (c *Connection) delayOf(claim *sigv4.Claim, idle, now time.Time) (d delay) 
 type delay struct {
 	// left is the earliest time at which its client may have given it up, or zero if it came in good time.
 	left time.Time
-	// sure is the least that it was held up.
-	sure time.Duration
+	// byDate is the least that it was held up, unless its client's clock has been set back.
+	byDate time.Duration
 }
 
 // encode is for the server to which the request is passed on.
@@ -84,19 +90,18 @@ func (d delay) encode() string {
 	if d.left.IsZero() {
 		return ""
 	}
-	return fmt.Sprintf("%d %d", time.Since(d.left), d.sure)
+	return time.Since(d.left).String()
 }
 
 // after adds the delay that the first server has encoded.
 func (d delay) after(encoded string, arrived time.Time) delay {
-	var doubt, sure time.Duration
-	if _, err := fmt.Sscan(encoded, &doubt, &sure); err != nil {
+	doubt, err := time.ParseDuration(encoded)
+	if err != nil {
 		return d
 	}
 	if left := arrived.Add(-doubt); d.left.IsZero() || left.Before(d.left) {
 		d.left = left
 	}
-	d.sure = max(d.sure, sure)
 	return d
 }
 
@@ -121,7 +126,7 @@ func (s *silence) note(began time.Time, n int) {
 func (d delay) with(body silence) bucket.Delay {
 	switch began := cmp.Or(body.last, body.present); {
 	case !d.left.IsZero():
-		return bucket.Delay{Left: d.left, Sure: d.sure}
+		return bucket.Delay{Left: d.left}
 	case !began.IsZero():
 		return bucket.Delay{Left: began.Add(quickestGiveUp), Sure: time.Since(began), InBody: true}
 	}

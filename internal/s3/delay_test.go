@@ -40,9 +40,9 @@ func TestARequestIsInDoubtOnlyIfItMayHaveBeenHeldUp(t *testing.T) {
 		// The connection is idle before the request is signed, which is then held up. Its body pauses before the last bytes.
 		slow, idle, held, pause time.Duration
 		// heldBefore is for how long the connection's only earlier request was held up. Otherwise it has had two.
-		heldBefore              time.Duration
-		last                    int
-		first, presigned, doubt bool
+		heldBefore                       time.Duration
+		last                             int
+		first, presigned, doubt, refused bool
 	}{
 		"a request on an idle connection":  {idle: minute},
 		"the same with a slow clock":       {idle: minute, slow: 5*minute + second/3},
@@ -51,8 +51,9 @@ func TestARequestIsInDoubtOnlyIfItMayHaveBeenHeldUp(t *testing.T) {
 		"a new connection, and a URL":      {first: true, presigned: true, slow: minute},
 		"a URL on an idle connection":      {idle: minute, presigned: true, doubt: true},
 		"one that is held up":              {idle: minute, held: 3 * second / 2, doubt: true},
-		"held up with a slow clock":        {idle: minute, held: 3 * second, slow: 5 * minute, doubt: true},
-		"held up with a fast clock":        {idle: minute, held: 3 * second, slow: -5 * minute, doubt: true},
+		"held up with a slow clock":        {idle: minute, held: 5 * second / 2, slow: 5 * minute, doubt: true},
+		"held up with a fast clock":        {idle: minute, held: 5 * second / 2, slow: -5 * minute, doubt: true},
+		"held up for long":                 {idle: minute, held: 4 * second, refused: true},
 		"held up on a new connection":      {first: true, held: 3 * second, doubt: true},
 		"the same, with a fast clock":      {first: true, held: 3 * second, slow: -5 * minute, doubt: true},
 		"held up less than the one before": {heldBefore: 6 * second, held: 4 * second, doubt: true},
@@ -82,8 +83,8 @@ func TestARequestIsInDoubtOnlyIfItMayHaveBeenHeldUp(t *testing.T) {
 				r.Header.Set("Content-Length", fmt.Sprint(size))
 				time.Sleep(held)
 				answer := httptest.NewRecorder()
-				if handler.ServeHTTP(answer, r); answer.Code != http.StatusOK {
-					t.Fatal(answer.Body)
+				if handler.ServeHTTP(answer, r); (answer.Code != http.StatusOK) != (c.refused && held > 0) {
+					t.Fatalf("%s: the answer is %d %s", name, answer.Code, answer.Body)
 				}
 				awaited = time.Now()
 			}
@@ -97,7 +98,7 @@ func TestARequestIsInDoubtOnlyIfItMayHaveBeenHeldUp(t *testing.T) {
 			sent := time.Now()
 			send("/backups/k", c.held, io.MultiReader(pause(c.pause), strings.NewReader(strings.Repeat("x", c.last))), c.last)
 			d := store.last
-			if d.Left.IsZero() == c.doubt || d.Left.After(sent.Add(second/2)) || d.Sure > c.held+c.pause {
+			if d.Left.IsZero() == c.doubt || d.Left.After(sent.Add(second/2)) || d.Sure > c.pause {
 				t.Errorf("%s: a request of %v has %+v", name, sent, d)
 			}
 		})

@@ -163,6 +163,10 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 		connection, awaited := h.Connection(r.ctx)
 		r.delay = connection.delayOf(claim, awaited, r.arrived)
 	}
+	writes := r.method != http.MethodGet && r.method != http.MethodHead
+	if writes && r.delay.byDate-waited >= longDelay {
+		return errLongDelay
+	}
 	r.arrived = r.arrived.Add(-min(waited, max(r.arrived.Sub(claim.Signed()), 0)))
 	if h.Authorize != nil {
 		authorized, err := h.Authorize(r.ctx, claim.AccessKey, key.Owner)
@@ -189,7 +193,7 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 		return s3err.Overloaded
 	}
 	defer leave()
-	if store, ok := h.Store.(bucket.Expecter); ok && r.method != http.MethodGet && r.method != http.MethodHead {
+	if store, ok := h.Store.(bucket.Expecter); ok && writes {
 		var arrived func(bucket.Delay)
 		r.ctx, arrived = store.Expect(r.ctx, r.bucket, r.changedKey(op))
 		if r.conn.onEnd = func() { arrived(r.delay.with(r.conn.silence)) }; raw.ContentLength == 0 {

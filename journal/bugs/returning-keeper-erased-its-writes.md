@@ -6,7 +6,7 @@
 
 **Cause.** The site went on numbering writes in its old log, so a seal without the earlier ones seemed to cover them. A guard held requests back instead. It took a record without room for the log as proof, ended with the log, and never asked whether the writes could still come.
 
-**Fix.** A site numbers its writes in a new log each time that it has left a bucket. It keeps the last writes that it showed, and answers 503 until the whole vector has them. The leader ends that wait if no seal with more may come and every member has just been heard, and `status` then warns. The new log differs from the catalog's only in its last 16 bits, so a rebuilt site still knows it for its own.
+**Fix.** A site numbers its writes in a new log each time that it has left a bucket. It keeps the last writes that it showed, and answers 503 until the whole vector has them. The leader ends that wait once it has heard every member and none of the seals known by then can bring more, and `status` then warns. At first it waited for later seals too, which a tester showed never to end in a busy bucket. The new log differs from the catalog's only in its last 16 bits, so a rebuilt site still knows it for its own.
 
 **Test.** `TestAReturningKeeperNeverDeniesWhatItHasConfirmed` and `TestAKeeperGoesOnWithoutWritesThatNoMemberHasAndErasesNone`. `TestAged` repeats these and others on buckets of over 16 logs.
 

@@ -14,7 +14,6 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 const (
@@ -38,22 +37,43 @@ func (t *tender) settle(ctx context.Context, id bucket.ID) (waits bool, _ error)
 		return false, nil
 	}
 	if !has.Covers(owed) {
-		// A member may have fetched them from a site that has since been lost, so each must be heard.
-		if t.maySupply(id, has) || !t.hearAll(ctx) || t.maySupply(id, has) {
+		if t.maySupply(ctx, id, head.Departures, has) {
 			return true, nil
 		}
 		t.Log.Warn("no site has all the writes that this site had shown of a bucket, so it goes on without them", "host", id.Owner, "bucket", id.Name)
 	}
+	t.suppliers.Delete(absence{id, head.Departures})
 	owed.Merge(forgone)
 	return false, t.Buckets.Journal.Settle(ctx, journal.Settlement{Bucket: id, Departures: head.Departures, Forgone: owed.Beyond(has)})
 }
 
-// maySupply reports whether a seal may yet come that has more than some writes.
-func (s *Service) maySupply(id bucket.ID, has record.Vector) (may bool) {
-	s.Group.Look(func(r kv.Reader) {
-		may = rebuild.IsReplaying(r)
-		for range s.sealsBeyond(r, id, has) {
-			may = true
+// absence names a time for which the site had left a bucket.
+type absence struct {
+	bucket     bucket.ID
+	departures uint16
+}
+
+// maySupply reports whether a seal may yet bring writes from before an absence that the site does not have.
+//
+// A member may have fetched those from a site that has since been lost, so each must be heard first. Only the seals that are known
+// by then count. A later one has such writes only from one of them, and waiting for all would never end in a busy bucket.
+func (t *tender) maySupply(ctx context.Context, id bucket.ID, departures uint16, has record.Vector) (may bool) {
+	found, heard := t.suppliers.Load(absence{id, departures})
+	if !heard && !t.hearAll(ctx) {
+		return true
+	}
+	t.Group.Look(func(r kv.Reader) {
+		if !heard {
+			found = slices.Collect(t.sealsBeyond(r, id, has))
+			t.suppliers.Store(absence{id, departures}, found)
+		}
+		mayBring := func(supplier catalog.Entry) bool {
+			state, _ := tree.StateOf(&supplier.Snapshot) // sealsBeyond has read it.
+			now, _ := t.Catalog.Snapshots.Lookup(r, supplier.ID)
+			return !state.Writes.Within(has) && (now.ID.IsZero() || now.Expired() || t.Buckets.MayCome(r, &now))
+		}
+		for range t.sealsBeyond(r, id, has) { // A supplier that has expired leaves its writes to one of these.
+			may = slices.ContainsFunc(found.([]catalog.Entry), mayBring)
 			break
 		}
 	})

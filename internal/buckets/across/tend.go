@@ -36,6 +36,8 @@ type tender struct {
 	// rested has the time from which each may take in another seal.
 	rested   sync.Map
 	failures failures
+	// suppliers has, for each absence that is not settled, the seals that may bring writes from before it.
+	suppliers sync.Map
 }
 
 // chores are what a bucket needs now.
