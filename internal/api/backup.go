@@ -124,7 +124,7 @@ type BeginResponse struct {
 	Fence *Fence `cbor:",omitzero"`
 }
 
-// JobSources is a job with all of its sources, even if its records are too short for them.
+// JobSources is a job with all of its sources, even if its records are too short for them. It has none if the site can't tell them.
 type JobSources struct {
 	Job     record.Job
 	Sources [][]byte

@@ -17,7 +17,7 @@ const selectionHelp = `With no ID, --host PATTERN selects the snapshots that "me
 
 // addLatest adds the flag that narrows a selection to the newest snapshots.
 func (n *snapshotFilter) addLatest() {
-	n.set.UintVar(&n.last, "latest", 0, "only the newest `n` of each dataset")
+	n.set.UintVar(&n.last, "latest", 0, "only the newest `n` of each dataset, or of each clone")
 }
 
 // selects reports whether the flags are to say which snapshots are meant, since the arguments name none.

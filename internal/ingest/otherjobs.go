@@ -32,24 +32,24 @@ func (in *Service) otherJobs(ctx context.Context, req *api.BeginRequest) (jobs [
 	ctx, cancel := context.WithTimeout(ctx, listsPatience)
 	defer cancel()
 	size := 0
-	for _, s := range in.newestOfOtherJobs(req) {
-		list, err := sources.Of(ctx, in.Store.Lenient.Nodes(), s)
-		if err != nil || !list.Exact {
-			continue
-		}
+	for _, e := range in.newestOfOtherJobs(req) {
 		var paths [][]byte
-		for _, path := range list.Paths {
-			paths = append(paths, []byte(path))
+		if s := &e.Snapshot; e.Listed() || !s.Abridged() {
+			if list, err := sources.Of(ctx, in.Store.Lenient.Nodes(), s); err == nil && list.Exact {
+				for _, path := range list.Paths {
+					paths = append(paths, []byte(path))
+				}
+			}
 		}
 		if size += totalLength(paths); size > maxOtherBytes {
 			break
 		}
-		jobs = append(jobs, api.JobSources{Job: s.Job(), Sources: paths})
+		jobs = append(jobs, api.JobSources{Job: e.Snapshot.Job(), Sources: paths})
 	}
 	return jobs
 }
 
-func (in *Service) newestOfOtherJobs(req *api.BeginRequest) (others []*record.Snapshot) {
+func (in *Service) newestOfOtherJobs(req *api.BeginRequest) (others []catalog.Entry) {
 	in.Group.Look(func(r kv.Reader) {
 		var newest *run
 		lookup, seen, looked := in.Catalog.Lookups(r), map[record.Job]bool{req.Job: true}, 0
@@ -70,8 +70,8 @@ func (in *Service) newestOfOtherJobs(req *api.BeginRequest) (others []*record.Sn
 			}
 			seen[this.job] = true
 			// A container or a new installation lacks files that nobody has deleted.
-			if s := &e.Snapshot; (s.Machine == 0 || s.Machine.SameSystem(req.Machine)) && (e.Listed() || !s.Abridged()) {
-				others = append(others, s)
+			if s := &e.Snapshot; s.Machine == 0 || s.Machine.SameSystem(req.Machine) {
+				others = append(others, e)
 			}
 		}
 	})

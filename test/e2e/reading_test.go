@@ -5,6 +5,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -111,5 +112,35 @@ func TestAnImportWithACentralJobsPathsJoinsThatJob(t *testing.T) {
 		if central := record.CentralJob("files"); (saved.Job == fmt.Sprintf("%x", central)) != joins {
 			t.Errorf("the import of %s has the job %s", path, saved.Job)
 		}
+	}
+}
+
+func TestASiteOutsideAFenceRefusesOnlyTheArchivesThatHaveTheHost(t *testing.T) {
+	tw := startTwin(t, twinKind{fence: true})
+	fenced, open := t.TempDir(), t.TempDir()
+	tw.run(tw.a, "export", tw.ids["old"], "--to", fenced)
+	tw.run(tw.a, "export", tw.saveAs(tw.a, tw.Profile, "--host", "open"), "--to", open)
+	tw.refused(tw.branch, "whose fence allows only", "seed", "import", fenced)
+	tw.run(tw.branch, "seed", "import", open)
+	tw.run(tw.b, "seed", "import", fenced)
+}
+
+func TestAFencedHostsDeletedSourceStaysDeletedAfterAFailover(t *testing.T) {
+	t.Parallel()
+	w := startWith(t, mesh.Config{Sites: 2})
+	keeper, other := w.Sites[0], w.Sites[1]
+	w.place("hr", "--host", "web", "--sites", keeper.Name, "--only", names(keeper, other), "--copies", "1")
+	alice, bob, target := filepath.Join(w.source, "alice"), filepath.Join(w.source, "bob"), t.TempDir()
+	for _, file := range []string{alice, bob} {
+		w.check(os.WriteFile(file, []byte(file), 0o600))
+	}
+	w.run(keeper, "backup", alice, bob, "--host", "web")
+	w.awaitStatus(other, "news of it", func(s *api.SiteStatus) bool { return s.Snapshots.Elsewhere == 1 })
+	w.check(os.Remove(bob))
+	w.run(other, "backup", alice, "--host", "web", "--wait-for", "all")
+	said := w.anywhere(keeper, "restore-hosts", "web", "--target", target)
+	restored := w.list(filepath.Join(target, "web", "default", w.source))
+	if !maps.Equal(restored, w.list(w.source)) {
+		t.Errorf("it has restored %v: %s", restored, said.Stderr)
 	}
 }

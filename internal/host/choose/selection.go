@@ -10,6 +10,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -107,7 +108,8 @@ func (s Selection) Err() error {
 
 var errPlaceUnknown = errors.New("it does, but newer ones may too, and then --latest leaves it out")
 
-// Newest keeps the last n of each dataset, or all if n is zero. It puts each dataset's together, oldest first.
+// Newest keeps the last n of each dataset, or of each machine of a cloned one, or all if n is zero.
+// It puts each dataset's together, oldest first.
 // A match that newer undecided snapshots could push out is undecided too.
 func (s Selection) Newest(n uint) (kept Selection) {
 	all := slices.Clone(s.Undecided)
@@ -117,25 +119,44 @@ func (s Selection) Newest(n uint) (kept Selection) {
 	slices.SortFunc(all, func(a, b Undecided) int {
 		return cmp.Or(ByDataset(&a.SnapshotInfo, &b.SnapshotInfo), a.Compare(&b.SnapshotInfo))
 	})
-	var sure, possible uint // These count the dataset's newer snapshots.
+	// These count the newer snapshots of the dataset, under zero, and of each of its machines if it is cloned.
+	var sure, possible map[record.Machine]uint
+	cloned := false
 	for i, one := range slices.Backward(all) {
-		if i+1 < len(all) && ByDataset(&one.SnapshotInfo, &all[i+1].SnapshotInfo) != 0 {
-			sure, possible = 0, 0
+		if i+1 == len(all) || ByDataset(&one.SnapshotInfo, &all[i+1].SnapshotInfo) != 0 {
+			sure, possible, cloned = map[record.Machine]uint{}, map[record.Machine]uint{}, n > 0 && lastIsCloned(all[:i+1])
+		}
+		var own record.Machine
+		if cloned {
+			own = one.Snapshot.Machine
 		}
 		switch {
-		case n > 0 && sure >= n:
-		case one.Why == nil && (n == 0 || possible < n):
+		case n > 0 && sure[own] >= n:
+		case one.Why == nil && (n == 0 || possible[own] < n):
 			kept.add(api.Yes, one.SnapshotInfo, nil)
 		default:
 			kept.add(api.CantTell, one.SnapshotInfo, cmp.Or(one.Why, errPlaceUnknown))
 		}
-		if possible++; one.Why == nil {
-			sure++
+		for _, under := range slices.Compact([]record.Machine{0, own}) {
+			if possible[under]++; one.Why == nil {
+				sure[under]++
+			}
 		}
 	}
 	slices.Reverse(kept.Sure)
 	slices.Reverse(kept.Undecided)
 	return kept
+}
+
+// lastIsCloned reports whether the dataset at the end of a sorted list is cloned.
+func lastIsCloned(list []Undecided) bool {
+	return record.Cloned(func(yield func(*record.Snapshot) bool) {
+		for i := len(list) - 1; i >= 0 && ByDataset(&list[i].SnapshotInfo, &list[len(list)-1].SnapshotInfo) == 0; i-- {
+			if !yield(&list[i].Snapshot) {
+				return
+			}
+		}
+	})
 }
 
 // ByDataset orders snapshots by host and dataset.

@@ -31,3 +31,19 @@ func TestLatestCountsTheUndecidedBothWays(t *testing.T) {
 		}
 	}
 }
+
+func TestLatestCountsEachMachineOfAClonedDataset(t *testing.T) {
+	for machines, want := range map[string]int{"aab": 1, "aba": 2, "-aba": 2} {
+		var all Selection
+		var parents []*record.Snapshot
+		for i, letter := range machines {
+			s := record.Snapshot{Order: uint64(i + 1)}
+			s.Follow(map[rune]record.Machine{'a': 1<<32 | 1, 'b': 2<<32 | 2}[letter], parents)
+			parents = []*record.Snapshot{&s}
+			all.add(api.Yes, api.SnapshotInfo{Snapshot: s}, nil)
+		}
+		if got := len(all.Newest(1).Sure); got != want {
+			t.Errorf("of the machines %s, --latest 1 takes %d", machines, got)
+		}
+	}
+}

@@ -92,7 +92,7 @@ func (f *Fleet) list(ctx context.Context, among api.LatestRequest, others Others
 	var sites []*client.Site
 	var lists []api.JobsResponse
 	var errs []error
-	for more := f.sites; len(more) > 0; more = others(sites) {
+	for more := f.reachable(); len(more) > 0; more = others(sites) {
 		sites, lists, errs = append(sites, more...), append(lists, make([]api.JobsResponse, len(more))...), append(errs, make([]error, len(more))...)
 		var asking sync.WaitGroup
 		for i := len(sites) - len(more); i < len(sites); i++ {
@@ -100,13 +100,15 @@ func (f *Fleet) list(ctx context.Context, among api.LatestRequest, others Others
 		}
 		asking.Wait()
 	}
+	f.mu.Lock()
 	f.sites = sites
+	f.mu.Unlock()
 	for i, err := range errs {
 		if rpc.CodeOf(err) == rpc.Denied || !slices.Contains(errs, nil) {
 			return known, err
 		}
 		if err != nil {
-			f.drop(sites[i], err)
+			f.drop(ctx, sites[i], err)
 		}
 		lists[i].Undecided = slices.DeleteFunc(lists[i].Undecided, func(s api.SnapshotInfo) bool {
 			// A site that lists it has read its manifest, and itself names what that leaves open.
@@ -307,7 +309,7 @@ func (f *Fleet) locate(ctx context.Context, job *api.SnapshotInfo, req api.Lates
 	})
 	for _, r := range all {
 		if len(all.answered()) > 0 && errors.Is(r.err, client.ErrUnreachable) {
-			f.drop(r.site, r.err)
+			f.drop(ctx, r.site, r.err)
 		}
 	}
 	best, missed := all.newest()
@@ -324,13 +326,17 @@ func (f *Fleet) locate(ctx context.Context, job *api.SnapshotInfo, req api.Lates
 	return best.Listed, all.nearestWith(best.Listed.ID), missed, nil
 }
 
-// drop stops asking a site, unless it is the last.
-func (f *Fleet) drop(site *client.Site, why error) {
+// drop stops asking a site until it answers again or ctx ends, unless it is the last.
+func (f *Fleet) drop(ctx context.Context, site *client.Site, why error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if at := slices.Index(f.sites, site); at >= 0 && len(f.sites) > 1 {
 		f.sites = slices.Delete(slices.Clone(f.sites), at, at+1)
 		if IsRetired(site, f.sites) {
+			return
+		}
+		go f.awaitReturn(ctx, site)
+		if slices.Contains(f.unreachable, site.Name) {
 			return
 		}
 		f.unreachable = append(f.unreachable, site.Name)

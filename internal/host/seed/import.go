@@ -100,7 +100,34 @@ func (in *intake) open(ctx context.Context, dir string) (l label, key [32]byte, 
 	if keyCheck(resp.Key) != l.KeyCheck {
 		return l, key, errForeign
 	}
-	return l, resp.Key, nil
+	if l.isArchive() {
+		err = in.checkFences(ctx, &Archive{dir, l, resp.Key, func(error) {}})
+	}
+	return l, resp.Key, err
+}
+
+// checkFences refuses an archive that has, or may have, a host whose fence the site is outside. Unlike a seed disk, it was made for no site.
+func (in *intake) checkFences(ctx context.Context, archive *Archive) error {
+	listed, asked := archive.Snapshots(ctx), map[string]bool{}
+	if listed.Lost > 0 || len(listed.Snapshots) == 0 {
+		_, err := client.Call(ctx, in.site, api.SeedKey, &api.SeedKeyRequest{Seed: archive.label.Seed, MadeFor: "(unknown)"})
+		return err
+	}
+	for _, info := range listed.Snapshots {
+		host := info.Snapshot.Host
+		if asked[host] {
+			continue
+		}
+		asked[host] = true
+		resp, err := client.Call(ctx, in.site, api.AskFence, &api.FenceRequest{Host: host})
+		if err != nil {
+			return err
+		}
+		if resp.Fence != nil && !resp.Fence.Allows(in.site.Name) {
+			return rpc.Errorf(rpc.Elsewhere, "%s is an archive, and %s", archive.dir, resp.Fence.Outside(in.site.Name, host))
+		}
+	}
+	return nil
 }
 
 // readDisk returns what is wrong with the disk.

@@ -12,11 +12,20 @@ import (
 // Jobs returns the newest unexpired snapshot of each of a dataset's jobs, newest first, whether or not
 // the job still runs and this site has the snapshot. It reads the whole dataset.
 func (sn *Snapshots) Jobs(r kv.Reader, name DatasetName) (jobs []Entry) {
-	seen, all := map[record.Job]bool{}, slices.Collect(sn.Dataset(r, name.Host, name.Dataset))
+	type history struct {
+		record.Job
+		record.Machine
+	}
+	seen, all := map[history]bool{}, slices.Collect(sn.Dataset(r, name.Host, name.Dataset))
 	slices.SortFunc(all, func(a, b Entry) int { return cmp.Or(b.Snapshot.Compare(&a.Snapshot), b.ID.Compare(a.ID)) })
+	cloned := Cloned(all)
 	for _, e := range all {
-		if job := e.Snapshot.Job(); !e.Expired() && !seen[job] {
-			seen[job], jobs = true, append(jobs, e)
+		own := history{Job: e.Snapshot.Job()}
+		if cloned { // Each machine has a newest one of its own.
+			own.Machine = e.Snapshot.Machine
+		}
+		if !e.Expired() && !seen[own] {
+			seen[own], seen[history{Job: own.Job}], jobs = true, true, append(jobs, e)
 		}
 	}
 	return jobs

@@ -35,6 +35,7 @@ exits 1 "hexadecimal" restore latest --machine one --target out
 
 exits 0 "" meshvault find -s latest --host "$HOST" '*-3'
 same "$(grep -c '^/srv/.*-3$' .out)" 2
+same "$(meshvault test-restore --host "$HOST" --json | jq length)" 2
 exits 1 "" meshvault restore-hosts "$HOST" --target all
 grep "several machines" .out
 absent "all/$HOST/default"
