@@ -144,3 +144,18 @@ func TestNoPackIsDroppedForOneThatIsOnlyOnFlash(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesThatCannotNameTheirStuckShardsCountAmongTheTwo(t *testing.T) {
+	for stuck, settles := range map[int]bool{2: true, 3: false} {
+		virtual.Run(t, fmt.Sprint(stuck), func(t *testing.T) {
+			s, st := startTracking(t, 6)
+			s.namesNoShards.Store(true)
+			s.write(1)
+			s.readOnly.Store(int64(stuck))
+			s.set(5, "row", "x")
+			if err := st.Copies.Settle(t.Context()); (err == nil) != settles {
+				t.Errorf("settling gave %v", err)
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package statecopy_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -49,6 +51,8 @@ type site struct {
 	fault atomic.Pointer[func(node int, path string) error]
 	// readOnly is how many of the first nodes have disks that take no writes, and missing how many have none in reach.
 	readOnly, missing atomic.Int64
+	// namesNoShards has the nodes lack the call for what is on flash, as release 0.6 does.
+	namesNoShards atomic.Bool
 }
 
 func start(t *testing.T, nodes int, racks ...string) *site {
@@ -67,6 +71,12 @@ func startMixed(t *testing.T, nodes, withDisks int, racks ...string) *site {
 		Options: consensustest.Options{Nodes: nodes, Commands: []consensus.AnyCommand{set, track}, LogEntries: 20, Configure: inRack},
 		Configure: func(n *consensustest.Node, cfg *store.Config) {
 			s.files.Store(n.Index, cfg.FS)
+			n.Mux.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if call.Path == "/store/state/on-flash" && s.namesNoShards.Load() {
+					return rpc.Errorf(rpc.Unsupported, "no such call")
+				}
+				return handle()
+			})
 			cfg.Disks, cfg.Secret, cfg.Owner = disks, secret, n.Name
 			if n.Index >= withDisks {
 				cfg.Disks = nil
