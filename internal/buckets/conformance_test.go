@@ -17,6 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/s3test"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
 // spread writes at one node and reads at another. If eager, it seals every other write at once.
@@ -37,7 +38,8 @@ func (s *spread) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size 
 func (s *spread) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Change) ([]bucket.Result, error) {
 	results, err := s.writer.Buckets.Apply(ctx, id, changes...)
 	if err == nil && s.eager && s.writes.Add(1)%2 == 0 {
-		if err = s.writer.Buckets.Seal(ctx, id); errors.Is(err, journal.ErrMoved) { // The leader was first.
+		// The leader was first, or a slow node has voided the proof. The leader's own sealer then tries again.
+		if err = s.writer.Buckets.Seal(ctx, id); errors.Is(err, journal.ErrMoved) || errors.Is(err, gate.ErrOvertaken) {
 			err = nil
 		}
 	}

@@ -223,8 +223,10 @@ func (s *Store) decide(r kv.Reader, ref *referee, now lockclock.Reading, longest
 	case err != nil:
 		return bucket.Edit{}, err
 	case o.Show != nil && o.Show.Same(v.Shown): // A command that misses its answer asks again.
+		ref.note(o, at, v.info, bucket.Edit{})
 		return bucket.Edit{}, nil
-	case change == nil:
+	case change == nil: // A client may get this as a success, which no earlier removal of the bucket must undo.
+		ref.note(o, at, v.info, bucket.Edit{})
 		return bucket.Edit{}, s3err.BucketAlreadyOwnedByYou
 	case v.info.ReadOnly && o.RemoveBucket != nil:
 		return ref.admit(o, at, v.info, func(bool) (bucket.Edit, error) {

@@ -363,3 +363,20 @@ func TestAnOpenThatWasGivenUpBringsNoBucketBack(t *testing.T) {
 		}
 	})
 }
+
+func TestALateRemovalUndoesNoCreationOfABucketThatExists(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		s.awaitFormat()
+		finish := s.holdUp(func() error {
+			_, err := s.try(s.Follower(), bucket.RemoveBucket{})
+			return err
+		})
+		if err := s.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}); !errors.Is(err, s3err.BucketAlreadyOwnedByYou) {
+			t.Errorf("the creation got %v", err)
+		}
+		if err := finish(); !errors.Is(err, s3err.Overloaded) {
+			t.Errorf("the late removal got %v", err)
+		}
+	})
+}

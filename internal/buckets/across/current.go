@@ -52,7 +52,8 @@ func (s *Service) awaitAllWrites(ctx context.Context, id bucket.ID) (unheard []s
 		}
 		if time.Now().After(deadline) || !wait.Sleep(ctx, catchUpPatience/50) {
 			return nil, rpc.Errorf(rpc.Conflict, "site %s has yet to take in writes to bucket %s that these sites have: %v; "+
-				"stop the bucket's program, and run this with the --site that it wrote to, or once `meshvault bucket list` shows no site behind",
+				"stop the bucket's program, and run this with the --site that it wrote to, or once `meshvault bucket list` shows no site behind; "+
+				"if that site is down, read the point with `meshvault bucket open` until it is back or retired",
 				s.Catalog.Site, id.Name, ahead)
 		}
 	}
