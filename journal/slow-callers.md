@@ -49,7 +49,7 @@ In tests, `budget.InOrder` makes every call of a host or an operator panic if it
 ## S3
 
 An S3 request streams, and already kept only memory for which nobody waits. But 2,048 stalled requests used that up, and all others got 503.
-Now a newcomer takes the place of a request for which the node is waiting, if that one's client has been silent for ten seconds, or if it is slow and its owner has more requests than the newcomer's. The client repeats it, as it would after a 503. An owner's oldest request is never cut off while it moves, so a slow owner finishes.
+Now, if no memory is left, a newcomer whose owner has under 8 MiB takes the place of a request for which the node is waiting, if that one's client has been silent for ten seconds, or if it is slow and its owner has more requests than the newcomer's. The client repeats it, as it would after a 503. An owner's oldest request is never cut off while it moves, so a slow owner finishes.
 
 ## What was measured
 

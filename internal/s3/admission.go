@@ -14,8 +14,8 @@ const (
 	batchMemory  = 10 << 20  // the longest list of keys or parts in a request
 )
 
-// fewRequests is how many an owner may have, and still be given the place of another's.
-const fewRequests = 16
+// modestMemory is what an owner may have, and still be given the place of another's request.
+const modestMemory = 16 * streamMemory
 
 // admission bounds the memory of running requests. Beyond its first request, an owner gets a quarter of what the others leave.
 // Many owners together can still take it all. So a request that keeps the node waiting gives way to one of an owner with fewer.
@@ -40,6 +40,15 @@ type place struct {
 	releases []func()
 }
 
+// take reports whether the pool has the request's memory.
+func (p *place) take(pool budget.Pool) bool {
+	release := pool.TryAcquire("", p.memory)
+	if release != nil {
+		p.releases = append(p.releases, release)
+	}
+	return release != nil
+}
+
 // enter returns nil if the request is refused.
 func (a *admission) enter(owner string, memory int64, c *conn) (leave func()) {
 	a.mu.Lock()
@@ -49,15 +58,17 @@ func (a *admission) enter(owner string, memory int64, c *conn) (leave func()) {
 		own = &account{}
 	}
 	p := &place{owner: owner, conn: c, memory: memory}
-	if own.memory == 0 || own.memory+memory <= (a.pool.Free()+own.memory)/4 {
-		if release := a.pool.TryAcquire("", memory); release != nil {
-			p.releases = append(p.releases, release)
-		}
+	fair := own.memory == 0 || own.memory+memory <= (a.pool.Free()+own.memory)/4
+	if fair {
+		p.take(a.pool)
 	}
-	if p.releases == nil && len(own.places) < fewRequests {
-		for _, slow := range a.slowest(len(own.places)+1, memory) {
-			slow.conn.cutOff()
-			p.releases = append(p.releases, a.remove(slow)...)
+	if p.releases == nil && own.memory < modestMemory {
+		// Slow requests leave an owner no smaller a share, but nobody is cut off while there is memory to spare.
+		if slowest := a.slowest(len(own.places)+1, memory); slowest != nil && !p.take(a.pool) {
+			for _, slow := range slowest {
+				slow.conn.cutOff()
+				p.releases = append(p.releases, a.remove(slow)...)
+			}
 		}
 	}
 	if p.releases == nil {

@@ -57,6 +57,9 @@ func TestSlowOwnersGiveWayButKeepTheirOldestRequest(t *testing.T) {
 				t.Errorf("a request for %d bytes was refused", memory)
 			}
 		}
+		if a.enter("quick", batchMemory, &conn{}) != nil {
+			t.Error("an owner with much memory took the places of others")
+		}
 		for i := range 500 {
 			a.enter(fmt.Sprint("late-", i), streamMemory, &conn{})
 		}
@@ -90,6 +93,29 @@ func TestSilentOwnersGiveWayAltogether(t *testing.T) {
 		}
 		if free := a.pool.Free(); free != 400*streamMemory || len(a.byOwner) > 0 {
 			t.Errorf("%d bytes are free, and %d owners are known", free, len(a.byOwner))
+		}
+	})
+}
+
+func TestNobodyIsCutOffWhileThereIsMemoryToSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &admission{pool: budget.PoolApart(100*streamMemory + 2*batchMemory), byOwner: map[string]*account{}}
+		var silent []*conn
+		for i := range 100 {
+			silent = append(silent, waitingFor(t, time.Hour))
+			a.enter(fmt.Sprint(i), streamMemory, silent[i])
+		}
+		time.Sleep(silentAfter)
+		if a.enter("pruner", listMemory, &conn{}) == nil || a.enter("pruner", batchMemory, &conn{}) == nil {
+			t.Error("an owner was refused its first requests")
+		}
+		for range 16 {
+			a.enter("pruner", batchMemory, &conn{})
+		}
+		for i, c := range silent {
+			if c.isCutOff {
+				t.Fatalf("request %d was cut off", i)
+			}
 		}
 	})
 }

@@ -10,4 +10,4 @@
 
 **Test:** `test/fixed/s3/steady-slow-download-is-cut-off.py`, and `TestALineTooSlowToWakeItsWriterIsNoStall` in `internal/rpc`.
 
-**Cost:** A quick download wakes its writer more often. That was not timed.
+**Cost:** A quick download wakes its writer more often. On a busy machine, 200 MB took a median of 0.19 and 0.21 s, against 0.27 and 0.22 s before.
