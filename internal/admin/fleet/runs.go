@@ -189,9 +189,9 @@ func (s *Service) Hosts(ctx context.Context, req *api.HostsRequest) (*api.HostsR
 	q := inquiry{Hosts: []string{cmp.Or(pattern, "*")}, Stored: true, asker: rpc.Caller(ctx)}
 	heard, now, matches := s.askMesh(ctx, q), clock.Now().UTC(), q.matcher()
 	hosts := map[string]api.Host{}
-	s.eachEnrolled(func(host string, active bool) {
+	s.eachEnrolled(func(host string, _ bool) {
 		if matches(host) {
-			hosts[host] = api.Host{Revoked: !active}
+			hosts[host] = api.Host{}
 		}
 	})
 	s.Group.Look(func(r kv.Reader) {
@@ -206,11 +206,12 @@ func (s *Service) Hosts(ctx context.Context, req *api.HostsRequest) (*api.HostsR
 			hosts[name.Host] = h
 			return true
 		})
-		for name, date := range retention.Retired(r, access.Register{Catalog: s.Catalog}.Enrolment) {
-			if h, listed := hosts[name]; listed {
-				h.Retired = h.Revoked || !h.LastBackup.After(date) // An administrator needs no credential to use the name again.
-				hosts[name] = h
-			}
+		register := access.Register{Catalog: s.Catalog}
+		retired := retention.Retired(r, register.Enrolment)
+		for name, h := range hosts {
+			_, h.Retired = retired[name]
+			h.Revoked = register.HostRevoked(r, name)
+			hosts[name] = h
 		}
 	})
 	resp, book, latest := &api.HostsResponse{Unheard: heard.Unheard}, s.current(), heard.latest()

@@ -232,3 +232,8 @@ func (b *Book) News(host string, held []api.AgentJob) (changed, dropped []api.Ag
 	}
 	return changed, dropped
 }
+
+// ChangeClock returns the Lamport clock of a job's last change, or zero.
+func ChangeClock(r kv.Reader, name string) uint64 {
+	return settings.LastClock(r, changeTopic, name+"/")
+}

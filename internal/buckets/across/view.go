@@ -52,7 +52,7 @@ func look(r kv.Reader, c *catalog.Catalog, id bucket.ID) *view {
 			if p == nil {
 				continue
 			}
-			if p.Expired = e.Expired(); !yield(p) {
+			if p.Expired, p.Aged = e.Expired(), e.Aged; !yield(p) {
 				return
 			}
 		}

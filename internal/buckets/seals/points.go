@@ -20,6 +20,9 @@ func (b *Bucket) UntilPoint(points iter.Seq[*Seal], now time.Time, period time.D
 	head := b.Head.State
 	since, needed := head.Info().Created, head.Totals.Objects+head.Totals.Removed > 0
 	for p := range points {
+		if p.Aged && p.State.Root == head.Root { // The limit may end another point of this state at once.
+			return 0, false
+		}
 		if !p.Expired && len(p.Sites) > 0 {
 			// A point of a later state serves for this one, unless this one has been emptied since.
 			later := p.State.Covers(head) && !head.Covers(p.State)

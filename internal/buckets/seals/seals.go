@@ -27,6 +27,8 @@ type Seal struct {
 	// Sites are the members that list it.
 	Sites   []string
 	Expired bool
+	// Aged means that an age limit or a retirement has expired it.
+	Aged bool
 }
 
 func (s *Seal) isAt(site string) bool { return slices.Contains(s.Sites, site) }

@@ -44,14 +44,15 @@ func FloorNeeds(c *catalog.Catalog, r kv.Reader, due []record.Dot, trash time.Du
 
 // endedByKit reports whether a snapshot is past a limit that the floor yields to.
 func (p *planner) endedByKit(r kv.Reader, name catalog.DatasetName, e *catalog.Entry) bool {
-	left, last := new(p.limitsOf(r, name)).left(e, p.now, p.elapsed)
+	left, last := new(p.limitsOf(r, name)).left(e, p.now, p.elapsed, false)
 	return last != nil && left <= 0 && last.kit
 }
 
 // floorWithForgotten returns the forgotten snapshots of a dataset that the floor needs, besides all that have not expired.
+// It counts those that only other members have, since this site's trash period may be the only long one.
 func (p *planner) floorWithForgotten(entries []catalog.Entry) map[record.ID]bool {
 	for i, e := range entries {
-		if e.Forgotten && !e.Released && e.Listed() || e.State == catalog.StateElsewhere && !e.Lost() {
+		if e.Forgotten && !e.Released && (e.Listed() || len(e.Sites) > 0) || e.State == catalog.StateElsewhere && !e.Lost() {
 			entries[i].State = catalog.StateVisible
 		}
 	}

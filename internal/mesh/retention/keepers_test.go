@@ -56,5 +56,16 @@ func TestAFormerKeepersFloorCountsWhatIsElsewhere(t *testing.T) {
 		if needed := FloorNeeds(former.Catalog, former.Disk, due, week); len(due) != len(forgotten) || forgetAll != (len(needed) > 0) {
 			t.Errorf("of %d forgotten snapshots, %d are due, and the floor needs %d", len(forgotten), len(due), len(needed))
 		}
+		third.Trash.Tick(third.Disk, day)
+		third.Trash.Tick(third.Disk, day+week)
+		if needed := FloorNeeds(third.Catalog, third.Disk, third.Trash.Due(third.Disk, week), week); forgetAll != (len(needed) > 0) {
+			t.Errorf("of %d forgotten snapshots, the floor needs %d at a site that never had them", len(forgotten), len(needed))
+		}
+	}
+}
+
+func TestAHostWithoutKeepersHasAppliers(t *testing.T) {
+	if got := appliers(members.PlacementAmong("a", "b").Under(keptAt("retired")), "web"); len(got) != 2 {
+		t.Errorf("its limits are applied by %v", got)
 	}
 }

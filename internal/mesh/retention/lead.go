@@ -68,15 +68,39 @@ func (p *progress) advance(c *catalog.Catalog, r kv.Reader, aging ...catalog.Dat
 	}
 }
 
-// firstKeptBy narrows some datasets, which may be nil, to those of which a site is the first keeper by name.
-func firstKeptBy(site string, placed members.Placement, all datasets) datasets {
-	if all == nil || !placed.Ruled() {
-		return all
+// scope is what a plan is for.
+type scope struct {
+	over datasets
+	// shared means that all sites' leaders plan, so that only a host's first applier thins it.
+	shared bool
+}
+
+// appliers returns the sites that apply a host's limits, by name: its keepers, or all members if it has none.
+func appliers(placed members.Placement, host string) []string {
+	if keepers := placed.Keepers(host); len(keepers) > 0 {
+		return keepers
+	}
+	return placed.Under().Keepers(host)
+}
+
+// leaveThinning keeps those of some planned snapshots that are not past a limit.
+func leaveThinning(jobs [][]*candidate) {
+	for _, c := range slices.Concat(jobs...) {
+		if c.past == nil {
+			c.keep("left to the first keeper")
+		}
+	}
+}
+
+// appliedBy narrows some datasets, which may be nil, to those of which a site is the first applier, or with limited any applier.
+func appliedBy(site string, placed members.Placement, limited bool, all datasets) datasets {
+	if all == nil {
+		return nil
 	}
 	return func(r kv.Reader, after catalog.DatasetName) iter.Seq[catalog.DatasetName] {
 		return func(yield func(catalog.DatasetName) bool) {
 			for name := range all(r, after) {
-				if slices.Index(placed.Keepers(name.Host), site) == 0 && !yield(name) {
+				if turn := slices.Index(appliers(placed, name.Host), site); (turn == 0 || turn > 0 && limited) && !yield(name) {
 					return
 				}
 			}
@@ -84,8 +108,9 @@ func firstKeptBy(site string, placed members.Placement, all datasets) datasets {
 	}
 }
 
-// Run applies the policies whenever this node leads, until ctx ends, to the hosts whose first keeper
-// by name this site is. One site is enough: a snapshot counts only once all keepers have it.
+// Run applies the policies whenever this node leads, until ctx ends, to the hosts that this site keeps.
+// The first keeper by name is enough for the keep rules, since a snapshot counts only once all keepers have it.
+// A limit also goes by a site's own running time, so every keeper applies that.
 // Every site's leader judges again the expiries that its catalog doubts.
 func (t *Retention) Run(ctx context.Context) { t.config.Group.WhileLeader(ctx, t.lead) }
 
@@ -103,11 +128,11 @@ func (t *Retention) lead(ctx context.Context) {
 			noted = mark
 		}
 		var due datasets
-		next, aging := done, t.alarms.due()
+		next, aging, limited := done, t.alarms.due(), t.hasLimits(&api.PlanRequest{})
 		t.config.Group.Look(func(r kv.Reader) {
 			placed := c.Mesh.Placement(r)
-			if keepers := placed.AllKeepers(); len(keepers) > 0 && (placed.Ruled() || keepers[0] == c.Site) && t.mayApply(r) == nil {
-				due = firstKeptBy(c.Site, placed, next.advance(c, r, aging...))
+			if (limited || placed.Ruled() || slices.Index(placed.AllKeepers(), c.Site) == 0) && t.mayApply(r) == nil {
+				due = appliedBy(c.Site, placed, limited, next.advance(c, r, aging...))
 			}
 		})
 		if due == nil {
@@ -129,7 +154,7 @@ func (t *Retention) lead(ctx context.Context) {
 
 func (t *Retention) pass(ctx context.Context, over datasets) error {
 	for req, expired := (&api.PlanRequest{}), 0; ; {
-		resp, err := t.applyTo(ctx, req, over)
+		resp, err := t.applyTo(ctx, req, scope{over: over, shared: true})
 		if err != nil {
 			return err
 		}

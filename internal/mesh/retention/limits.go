@@ -23,6 +23,9 @@ import (
 // shortestWithoutKit is the floor's reach. A shorter limit would promise what the floor then prevents.
 const shortestWithoutKit = 365 * day
 
+// dateBound is the most by which a date from a fast clock puts off a retirement, beyond the site's running time.
+const dateBound = 30 * day
+
 // limit is one policy's or one retirement's.
 type limit struct {
 	// label names it in a reason.
@@ -39,7 +42,16 @@ type limit struct {
 // age returns how much of the limit a snapshot has used up. The dates and the site's running
 // time must both say so: a clock may be wrong, and an old snapshot may only just have arrived.
 func (l *limit) age(e *catalog.Entry, now time.Time, elapsed time.Duration) time.Duration {
-	return min(now.Sub(later(committed(&e.Snapshot), l.date)), elapsed-max(e.Arrived, l.heard))
+	dated, ran := l.dated(e, now), elapsed-max(e.Arrived, l.heard)
+	if l.at != (record.Dot{}) && ran > dateBound {
+		dated = max(dated, ran-dateBound)
+	}
+	return min(dated, ran)
+}
+
+// dated is age by the dates alone.
+func (l *limit) dated(e *catalog.Entry, now time.Time) time.Duration {
+	return now.Sub(later(committed(&e.Snapshot), l.date))
 }
 
 // passedBy reports whether the site that expired a snapshot had counted all of the limit.
@@ -72,7 +84,7 @@ func later(a, b time.Time) time.Time {
 }
 
 // left returns how long a snapshot has until it is past all of its limits, and the limit that it passes last, or nil.
-func (l *limits) left(e *catalog.Entry, now time.Time, elapsed time.Duration) (longest time.Duration, last *limit) {
+func (l *limits) left(e *catalog.Entry, now time.Time, elapsed time.Duration, byDates bool) (longest time.Duration, last *limit) {
 	all := l.policies
 	if len(l.retirements) > 0 && l.retired(&e.Snapshot) {
 		all = slices.Concat(all, l.retirements)
@@ -80,7 +92,9 @@ func (l *limits) left(e *catalog.Entry, now time.Time, elapsed time.Duration) (l
 	for i, one := range all {
 		age := one.age(e, now, elapsed)
 		if o, said := l.outlived[e.ID]; said && one.passedBy(o) {
-			age = max(one.length, one.age(e, now, math.MaxInt64)) // The dates still say which limit was the last.
+			age = max(one.length, one.dated(e, now)) // The dates still say which limit was the last.
+		} else if byDates {
+			age = max(age, one.dated(e, now))
 		}
 		if left := one.length - max(age, -api.MaxLock); last == nil || left > longest || left == longest && !one.kit {
 			longest, last = left, &all[i]
@@ -114,7 +128,7 @@ func (p *planner) limitsOf(r kv.Reader, name catalog.DatasetName) (found limits)
 // markLimits finds the snapshots of a series that are past their limits, and notes when the next will be.
 func (p *planner) markLimits(series []*candidate) {
 	for _, c := range series {
-		left, last := p.limits.left(&c.Entry, p.now, p.elapsed)
+		left, last := p.limits.left(&c.Entry, p.now, p.elapsed, p.byDates)
 		if last == nil || c.Expired() {
 			continue
 		}
@@ -135,13 +149,18 @@ func (p *planner) protectedFor(c *candidate) (left time.Duration) {
 	if c.Held || p.holds.On(&c.Snapshot) != nil {
 		return math.MaxInt64
 	}
-	if !c.LockedUntil.IsZero() {
+	if p.locked(c) {
 		left = max(c.LockedUntil.Sub(p.now), 1)
 	}
 	if c.Undeleted != 0 {
 		left = max(left, reprieve-(p.elapsed-c.Undeleted))
 	}
 	return left
+}
+
+// locked reports whether a snapshot has a lock on the day of the plan. Today that is the catalog's word, which also goes by running time.
+func (p *planner) locked(c *candidate) bool {
+	return !c.LockedUntil.IsZero() && (p.retiring == nil || c.LockedUntil.After(p.now))
 }
 
 // checkLimit refuses a limit that the floor would overrule, or that some site would not understand.

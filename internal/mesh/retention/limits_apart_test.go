@@ -232,3 +232,12 @@ func TestALiftHoldsBackOnlyWhatTheLimitDid(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryKeeperAppliesALimit(t *testing.T) {
+	m := startLimited(t)
+	withKit(m, m.b, api.SetPolicy, limitOf("hr", "web", 1, true)) // The first keeper does not hear of it.
+	m.b.Eventually("the newest snapshot to end", func() bool {
+		e, _ := m.b.Lookup(m.line[3])
+		return e.Aged
+	})
+}

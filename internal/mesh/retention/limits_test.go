@@ -51,12 +51,13 @@ func TestWhatALimitEnds(t *testing.T) {
 		"flaws and missing copies do not": {limits: []limit{kit}, clock: 20 * day, ran: 20 * day, change: func(h history) {
 			h[99].Snapshot.Omitted, h[50].Sites, h[60].Verdict = 1, []string{"a"}, record.Verdict{}
 		}},
-		"without the kit the floor wins":       {limits: []limit{long}, keep: counts{api.Daily: api.Unlimited}, clock: 9 * year, ran: 9 * year, want: floor},
-		"also if a shorter limit has the kit":  {limits: []limit{kit, long}, clock: 9 * year, ran: 9 * year, want: floor},
-		"also if one as long has the kit":      {limits: []limit{{length: long.length, kit: true}, long}, clock: 9 * year, ran: 9 * year, want: floor},
-		"unless the kit has turned that off":   {limits: []limit{long}, floorOff: true, clock: 9 * year, ran: 9 * year},
-		"a retirement counts from its date":    {limits: []limit{{length: day, kit: true, date: monday.Add(100 * day)}}, ran: year, want: nightsFrom(0)},
-		"and from when the site heard of that": {limits: []limit{{length: day, kit: true, heard: 100 * day}}, clock: year, want: nightsFrom(0)},
+		"without the kit the floor wins":        {limits: []limit{long}, keep: counts{api.Daily: api.Unlimited}, clock: 9 * year, ran: 9 * year, want: floor},
+		"also if a shorter limit has the kit":   {limits: []limit{kit, long}, clock: 9 * year, ran: 9 * year, want: floor},
+		"also if one as long has the kit":       {limits: []limit{{length: long.length, kit: true}, long}, clock: 9 * year, ran: 9 * year, want: floor},
+		"unless the kit has turned that off":    {limits: []limit{long}, floorOff: true, clock: 9 * year, ran: 9 * year},
+		"a retirement counts from its date":     {limits: []limit{{length: day, kit: true, date: monday.Add(100 * day)}}, ran: year, want: nightsFrom(0)},
+		"but a far date puts it off for a time": {limits: []limit{{length: day, kit: true, date: monday.Add(9 * year), at: record.Dot{Log: 1}}}, ran: 32 * day},
+		"and from when the site heard of that":  {limits: []limit{{length: day, kit: true, heard: 100 * day}}, clock: year, want: nightsFrom(0)},
 	} {
 		h := nights(100)
 		for i := range h[1:] {
@@ -141,6 +142,47 @@ func TestARetirementCoversNoLaterImportThoughABackupWasDatedAhead(t *testing.T) 
 		lives := func() []record.Dot { return []record.Dot{{Log: 1, Seq: seq}} }
 		if got := rt.covers(imported, lives, Enrolment{}); got != want {
 			t.Errorf("the import at position %d: covered is %v", seq, got)
+		}
+	}
+}
+
+func TestAPreviewShowsAllThatMayEnd(t *testing.T) {
+	h := nights(3)
+	p := h.planner(time.UTC, year) // The site has run for only three days.
+	p.limits.policies, p.byDates = []limit{{length: 90 * day, kit: true}}, true
+	if got := kept(h.judgedBy(p)); len(got) > 0 {
+		t.Errorf("a young site's preview keeps %v", got)
+	}
+	h = nights(3)
+	h[1].LockedUntil, h[2].LockedUntil = monday.Add(2*year), monday.Add(30*day)
+	p = h.planner(time.UTC, year)
+	p.limits.policies, p.byDates, p.retiring = []limit{{length: 90 * day, kit: true}}, true, &api.Retirement{}
+	if got := kept(h.judgedBy(p)); !slices.Equal(got, []int{1}) {
+		t.Errorf("a retirement's preview keeps %v, and not just the one whose lock outlasts it", got)
+	}
+}
+
+func TestWhatEndsARetirement(t *testing.T) {
+	rt := retirement{Credentials: []trust.Fingerprint{"old"}, Last: map[string]lastSnapshot{"a": {7, monday}}}
+	backup := record.Snapshot{Origin: "b", Order: 8, Time: monday}
+	point := record.Snapshot{Origin: "a", Order: 8, Time: monday.Add(day), Kind: record.KindPoint, Dataset: record.PointsDataset("files")}
+	with := func(key BucketKey) Enrolment {
+		return Enrolment{Keys: []trust.Fingerprint{"old", "new"}, BucketKeys: map[trust.Fingerprint]BucketKey{"new": key}}
+	}
+	for name, c := range map[string]struct {
+		now                   Enrolment
+		stands, backup, point bool
+	}{
+		"a key that the host asked for":   {with(BucketKey{}), true, true, true},
+		"a key that it was given":         {with(BucketKey{Given: true}), false, true, false},
+		"the same, once it is revoked":    {with(BucketKey{Given: true, Revoked: true}), true, true, false},
+		"a new credential":                {Enrolment{Keys: []trust.Fingerprint{"old", "new"}}, false, false, false},
+		"an administrator's earlier use":  {Enrolment{Keys: rt.Credentials, ByAdmin: true}, true, false, true},
+		"an administrator's later backup": {Enrolment{Keys: rt.Credentials, ByAdmin: true, Newest: []record.Snapshot{backup}}, false, false, true},
+	} {
+		got := [3]bool{rt.stands(c.now), rt.covers(&backup, nil, c.now), rt.covers(&point, nil, c.now)}
+		if got != [3]bool{c.stands, c.backup, c.point} {
+			t.Errorf("%s: it stands, covers a later backup, and covers a later point: %v", name, got)
 		}
 	}
 }

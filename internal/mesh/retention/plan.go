@@ -40,6 +40,8 @@ type planner struct {
 	// register and retiring, which may be nil, are for limitsOf.
 	register Register
 	retiring *api.Retirement
+	// byDates is for the preview of a change. Any keeper may apply that, and one may have run for longer than this site.
+	byDates bool
 	// limits are those of the dataset that is being planned. In soonest, unless that is zero, another of its snapshots may pass them.
 	limits  limits
 	soonest time.Duration
@@ -185,6 +187,9 @@ func (p *planner) missing(e *catalog.Entry) []string {
 	if len(keepers) == 0 && p.placed.Ruled() {
 		return []string{"any keeper"}
 	}
+	if p.retiring != nil { // By then it will have been copied.
+		return nil
+	}
 	return slices.DeleteFunc(keepers, func(site string) bool {
 		return slices.Contains(e.Sites, site) || len(e.Sites) > 0 && slices.Contains(p.full, site)
 	})
@@ -235,7 +240,7 @@ func (p *planner) keepProtected(c *candidate) {
 	if hold := p.holds.On(&c.Snapshot); hold != nil {
 		c.keep("held with its host, for " + hold.Reason)
 	}
-	if !c.LockedUntil.IsZero() {
+	if p.locked(c) {
 		c.keep("locked until " + c.LockedUntil.In(p.zones[0]).Format(time.DateTime+" MST"))
 	}
 	if c.Undeleted != 0 && p.elapsed-c.Undeleted < reprieve {

@@ -125,7 +125,7 @@ func (t *Retention) hasLimits(req *api.PlanRequest) (has bool) {
 }
 
 func (t *Retention) preview(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
-	resp, _, err := t.plan(ctx, req, t.config.Catalog.Snapshots.Datasets, true)
+	resp, _, err := t.plan(ctx, req, scope{over: t.config.Catalog.Snapshots.Datasets}, true)
 	return resp, err
 }
 
@@ -133,17 +133,17 @@ func (t *Retention) apply(ctx context.Context, req *api.PlanRequest) (*api.PlanR
 	if req.With != nil || req.Without != "" || req.Retiring != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "only the policies that have been set can be applied")
 	}
-	return t.applyTo(ctx, req, t.config.Catalog.Snapshots.Datasets)
+	return t.applyTo(ctx, req, scope{over: t.config.Catalog.Snapshots.Datasets})
 }
 
-func (t *Retention) applyTo(ctx context.Context, req *api.PlanRequest, over datasets) (*api.PlanResponse, error) {
+func (t *Retention) applyTo(ctx context.Context, req *api.PlanRequest, in scope) (*api.PlanResponse, error) {
 	var resp *api.PlanResponse
 	err := t.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
 		if err := t.config.Group.Read(ctx, t.mayApply); err != nil {
 			return err
 		}
 		for {
-			if resp, err = t.thin(ctx, req, over); rpc.CodeOf(err) != rpc.Overtaken {
+			if resp, err = t.thin(ctx, req, in); rpc.CodeOf(err) != rpc.Overtaken {
 				return err
 			}
 		}
@@ -152,8 +152,8 @@ func (t *Retention) applyTo(ctx context.Context, req *api.PlanRequest, over data
 }
 
 // thin plans the next page of datasets, and expires what does not stay.
-func (t *Retention) thin(ctx context.Context, req *api.PlanRequest, over datasets) (*api.PlanResponse, error) {
-	resp, due, err := t.plan(ctx, req, over, false)
+func (t *Retention) thin(ctx context.Context, req *api.PlanRequest, in scope) (*api.PlanResponse, error) {
+	resp, due, err := t.plan(ctx, req, in, false)
 	if err != nil {
 		return resp, err
 	}
@@ -196,7 +196,7 @@ func (t *Retention) mayApply(r kv.Reader) error {
 }
 
 // plan judges the next page of datasets.
-func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over datasets, withCost bool) (resp *api.PlanResponse, due expiries, err error) {
+func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, in scope, withCost bool) (resp *api.PlanResponse, due expiries, err error) {
 	c := t.config.Catalog
 	err = t.withPlanner(ctx, req, func(r kv.Reader, p *planner) {
 		resp, due = &api.PlanResponse{}, expiries{}
@@ -206,20 +206,23 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 		var going []*candidate
 		added, histories := map[string]map[record.ID]uint64{}, c.Snapshots.Histories(r)
 		after := catalog.DatasetName{Host: cmp.Or(req.After[0], req.Host), Dataset: req.After[1]}
-		for name := range over(r, after) {
+		for name := range in.over(r, after) {
 			if req.Host != "" && name.Host != req.Host {
 				break
 			}
 			if req.Dataset != "" && name.Dataset != req.Dataset || p.leavesOut(name.Host) {
 				continue
 			}
-			covering := p.covering(name)
-			if p.limits, p.soonest = p.limitsOf(r, name), 0; len(covering) == 0 && p.limits.none() {
+			covering, onlyLimits := p.covering(name), in.shared && slices.Index(appliers(p.placed, name.Host), c.Site) != 0
+			if p.limits, p.soonest = p.limitsOf(r, name), 0; (len(covering) == 0 || onlyLimits) && p.limits.none() {
 				continue
 			}
 			jobs := p.planJobs(covering, p.byJob(histories.Whole(name))...)
 			if !withCost {
 				t.alarms.set(name, p.soonest)
+			}
+			if onlyLimits {
+				leaveThinning(jobs)
 			}
 			for _, d := range p.decisions(jobs) {
 				resp.Verdicts = append(resp.Verdicts, d.Verdict)

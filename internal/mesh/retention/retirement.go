@@ -33,11 +33,18 @@ type Enrolment struct {
 	// Keys are those of all its credentials and bucket keys, and Valid says that one is not revoked.
 	Keys  []trust.Fingerprint
 	Valid bool
+	// BucketKeys are those of Keys.
+	BucketKeys map[trust.Fingerprint]BucketKey
 	// Sites have issued them.
 	Sites []string
 	// ByAdmin says that an administrator has backed up under the name, which takes no credential.
 	ByAdmin bool
+	// Newest has the last snapshot of each of its datasets, if ByAdmin is set.
+	Newest []record.Snapshot
 }
+
+// BucketKey is Given if an administrator made it. Otherwise the host asked for it, and it ends with the host's credential.
+type BucketKey struct{ Given, Revoked bool }
 
 // Register looks up an Enrolment.
 type Register func(r kv.Reader, host string) Enrolment
@@ -71,15 +78,37 @@ func (rt *retirement) knew(s *record.Snapshot, lives func() []record.Dot) bool {
 	return some && s.Order <= last.Order && !committed(s).After(last.Committed)
 }
 
-// stands reports whether the name has been given to no machine since.
-func (rt *retirement) stands(now Enrolment) bool {
-	return !slices.ContainsFunc(now.Keys, func(key trust.Fingerprint) bool { return !slices.Contains(rt.Credentials, key) })
+// hasNewKey reports whether the name has a key that the retirement did not know, and that matches. isBucketKey is false for a credential.
+func (rt *retirement) hasNewKey(now Enrolment, match func(key BucketKey, isBucketKey bool) bool) bool {
+	return slices.ContainsFunc(now.Keys, func(key trust.Fingerprint) bool {
+		ofBucket, is := now.BucketKeys[key]
+		return !slices.Contains(rt.Credentials, key) && match(ofBucket, is)
+	})
 }
 
-// covers reports whether a snapshot is the retired machine's. One that it made at a site which had
-// yet to hear of the retirement is covered only while nobody else can have made it.
+// enrolledAgain reports whether the name has been given to a machine since.
+func (rt *retirement) enrolledAgain(now Enrolment) bool {
+	return rt.hasNewKey(now, func(_ BucketKey, isBucketKey bool) bool { return !isBucketKey })
+}
+
+// stands reports whether the name is still out of use. An administrator can use it without a credential, by a backup or a bucket key.
+func (rt *retirement) stands(now Enrolment) bool {
+	return !rt.enrolledAgain(now) && !rt.hasNewKey(now, func(key BucketKey, _ bool) bool { return key.Given && !key.Revoked }) &&
+		!slices.ContainsFunc(now.Newest, func(s record.Snapshot) bool { return !s.Imported && !rt.knew(&s, nil) })
+}
+
+// covers reports whether a snapshot is the retired machine's. A restore point that a site has made since, or a backup
+// at a site which had yet to hear of the retirement, is covered only while nobody else can have written its content.
 func (rt *retirement) covers(s *record.Snapshot, lives func() []record.Dot, now Enrolment) bool {
-	return rt.knew(s, lives) || len(now.Keys) > 0 && rt.stands(now) && !now.ByAdmin && !s.Imported
+	switch {
+	case rt.knew(s, lives):
+		return true
+	case len(now.Keys) == 0 || s.Imported || rt.enrolledAgain(now):
+		return false
+	case s.OfBucket():
+		return !rt.hasNewKey(now, func(key BucketKey, _ bool) bool { return key.Given })
+	}
+	return !now.ByAdmin
 }
 
 // shortens reports whether a host has a retirement that keeps its snapshots for longer.
@@ -100,7 +129,7 @@ func storedRetirements(r kv.Reader, host string) []retirement {
 	return decodeRetirements(settings.ValuesOf(r, retirementTopic, host))
 }
 
-// Retired returns the hosts that have been retired and not enrolled since, and when.
+// Retired returns the hosts that have been retired, and when, unless their names are in use again.
 func Retired(r kv.Reader, register Register) map[string]time.Time {
 	hosts := map[string]time.Time{}
 	for _, v := range settings.Assigned(r, retirementTopic) {

@@ -76,7 +76,7 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 			return nil, err
 		}
 	}
-	p.holds = StoredHolds(r)
+	p.holds, p.byDates = StoredHolds(r), req.With != nil || req.Without != "" || req.Retiring != nil
 	p.upgrading = !detect.MayReopen(r)
 	p.full = slices.DeleteFunc(p.placed.AllKeepers(), func(site string) bool { return !catalog.IsFull(r, site) })
 	for _, name := range append([]string{all.Zone}, all.OtherZones...) {

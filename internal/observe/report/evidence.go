@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (
@@ -31,11 +33,12 @@ func (s *Service) evidence(ctx context.Context, req *api.EvidenceRequest) (*api.
 		return nil, rpc.Errorf(rpc.Invalid, "the period is more than 0s, and at most 100y")
 	}
 	hosts, resp := s.Hosts(ctx, 0), &api.EvidenceResponse{Datasets: []api.DatasetEvidence{}}
-	var expected expectations
-	var book *jobs.Book
+	var due dues
+	var freed []catalog.DatasetName
 	var retired map[string]time.Time
 	s.Group.Look(func(r kv.Reader) {
-		expected, book, resp.Remembers = loadExpectations(r), jobs.Load(s.Catalog, r), s.Catalog.Trash.Elapsed(r)
+		due, freed = loadDues(r, loadExpectations(r), jobs.Load(s.Catalog, r)), catalog.FreedDatasets(r)
+		resp.Remembers = s.Catalog.Trash.Elapsed(r)
 		retired = retention.Retired(r, access.Register{Catalog: s.Catalog}.Enrolment)
 	})
 	for _, row := range hosts.Datasets {
@@ -45,6 +48,12 @@ func (s *Service) evidence(ctx context.Context, req *api.EvidenceRequest) (*api.
 				Sites: append([]string{}, row.Sites...), Away: append([]string{}, row.Away...),
 			})
 		}
+	}
+	gone := withoutRows(freed, resp.Datasets, rpc.Caller(ctx))
+	for name := range gone {
+		resp.Datasets = append(resp.Datasets, api.DatasetEvidence{
+			Host: name.Host, Dataset: name.Dataset, Findings: []api.Finding{}, Sites: []string{}, Away: []string{},
+		})
 	}
 	slices.SortFunc(resp.Datasets, func(a, b api.DatasetEvidence) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset))
@@ -56,28 +65,49 @@ func (s *Service) evidence(ctx context.Context, req *api.EvidenceRequest) (*api.
 		if row.Dataset == "" {
 			continue
 		}
-		p := period{from: from, to: hosts.Time, lastDue: hosts.Time.Add(-grace), every: nightsApart(expected.of(row.Host, row.Dataset), book.Job(row.Host, row.Dataset))}
+		p := period{from: from, to: hosts.Time, lastDue: hosts.Time.Add(-grace)}
 		if date, is := retired[row.Host]; is && date.Before(p.lastDue) {
 			p.lastDue = date
 		}
 		name := catalog.DatasetName{Host: row.Host, Dataset: row.Dataset}
 		times := kept[name].all()
 		// The freed hours are read last, so that they have each snapshot that was freed before keptTimes came to it.
-		s.Group.Look(func(r kv.Reader) { times = slices.AppendSeq(times, catalog.FreedHours(r, name)) })
+		s.Group.Look(func(r kv.Reader) {
+			times, p.within = slices.AppendSeq(times, catalog.FreedHours(r, name)), due.within(r, name)
+		})
+		if gone[name] && len(times) > 0 {
+			row.LastBackup = slices.MaxFunc(times, time.Time.Compare)
+		}
 		row.Due, row.Met = p.count(times)
 	}
+	resp.Datasets = withoutNeedlessRows(resp.Datasets, gone)
 	return resp, ctx.Err()
 }
 
-// nightsApart returns after how many nights without a backup a dataset has missed one, or zero if none is expected.
-func nightsApart(e api.Expectation, job *api.CentralJob) int {
-	if job != nil && e.Hosts == "" {
-		e.Within = job.LateAfter()
+// withoutRows returns those of some datasets that a reader sees, and that have no row.
+func withoutRows(names []catalog.DatasetName, rows []api.DatasetEvidence, reader trust.Identity) map[catalog.DatasetName]bool {
+	lacking := map[catalog.DatasetName]bool{}
+	for _, name := range names {
+		if reader.Sees(name.Host) {
+			lacking[name] = true
+		}
 	}
-	if e.Never || e.Within == 0 {
-		return 0
+	for _, row := range rows {
+		delete(lacking, catalog.DatasetName{Host: row.Host, Dataset: row.Dataset})
 	}
-	return max(1, int(e.Within/day))
+	return lacking
+}
+
+// withoutNeedlessRows drops the datasets that are gone and had no night due, and the rows that call the others' hosts never seen.
+func withoutNeedlessRows(rows []api.DatasetEvidence, gone map[catalog.DatasetName]bool) []api.DatasetEvidence {
+	rows = slices.DeleteFunc(rows, func(row api.DatasetEvidence) bool {
+		return row.Due == 0 && gone[catalog.DatasetName{Host: row.Host, Dataset: row.Dataset}]
+	})
+	seen := map[string]bool{}
+	for _, row := range rows {
+		seen[row.Host] = seen[row.Host] || row.Dataset != ""
+	}
+	return slices.DeleteFunc(rows, func(row api.DatasetEvidence) bool { return row.Dataset == "" && seen[row.Host] })
 }
 
 // backupTimes are the times of a dataset's snapshots since some date, in no order, and the last one before that date, or zero.
@@ -127,9 +157,22 @@ func keptTimes(ctx context.Context, from time.Time, look func(func(kv.Reader))) 
 // period is the time for which a dataset's nights are counted.
 type period struct {
 	from, to time.Time
-	// lastDue is the latest usual time for which a backup can have been missed, and every is nightsApart.
+	// lastDue is the latest usual time for which a backup can have been missed.
 	lastDue time.Time
-	every   int
+	// within is the greatest age of the last backup that is not late, or zero if none is expected.
+	within time.Duration
+}
+
+// late reports whether a moment lies in a gap between some backups, which are in order, that was longer than allowed.
+func (p period) late(times []time.Time, at float64) bool {
+	next := sort.Search(len(times), func(i int) bool { return daysOf(times[i]) > at })
+	switch next {
+	case 0:
+		return false
+	case len(times):
+		return p.lastDue.Add(grace).Sub(times[next-1]) >= p.within
+	}
+	return times[next].Sub(times[next-1]) > p.within+time.Hour // Of a freed snapshot only the hour is known.
 }
 
 // count returns how many nights were due and met. A night is the 24 hours around the dataset's usual time
@@ -139,6 +182,8 @@ func (p period) count(times []time.Time) (due, met int) {
 	if len(times) == 0 {
 		return 0, 0
 	}
+	slices.SortFunc(times, time.Time.Compare)
+	every := max(1, int(p.within/day))
 	var x, y float64
 	for _, t := range times {
 		sin, cos := math.Sincos(2 * math.Pi * daysOf(t))
@@ -154,7 +199,7 @@ func (p period) count(times []time.Time) (due, met int) {
 		}
 	}
 	for night, previous := first, first; night <= max(end, last); night++ {
-		if !had[night] && (p.every == 0 || night-previous < p.every || night > end) {
+		if !had[night] && (p.within == 0 || night-previous < every || night > end || !p.late(times, float64(night)+usual)) {
 			continue
 		}
 		if previous = night; night >= begin {

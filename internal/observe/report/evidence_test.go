@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // The 2,000 snapshots of one host are spread over all parts of the catalog.
@@ -44,29 +46,49 @@ func TestKeptTimesAreThoseOfThePeriodAndTheLastBefore(t *testing.T) {
 
 func TestNightsAreCountedAroundADatasetsUsualTime(t *testing.T) {
 	for name, c := range map[string]struct {
-		hoursAgo        []int
-		every, due, met int
+		hoursAgo         []int
+		within, due, met int
 	}{
-		"every night":            {[]int{6, 30, 54, 78, 102, 126, 150, 174, 198}, 1, 7, 7},
-		"two are missing":        {[]int{6, 78, 102, 126, 150, 174}, 1, 7, 5},
-		"it is new":              {[]int{6, 30}, 1, 2, 2},
-		"it has stopped":         {[]int{500}, 1, 7, 0},
-		"tonight's may yet come": {[]int{25, 49}, 1, 2, 2},
-		"it is now too late":     {[]int{27, 51}, 1, 3, 2},
-		"around midnight":        {[]int{7, 33, 55, 81}, 1, 4, 4},
-		"around noon":            {[]int{19, 45, 67, 93}, 1, 4, 4},
-		"twice in one night":     {[]int{5, 7, 54}, 1, 3, 2},
-		"weekly":                 {[]int{30, 198}, 8, 1, 1},
-		"weekly, and missed":     {[]int{222}, 8, 1, 0},
+		"every night":            {[]int{6, 30, 54, 78, 102, 126, 150, 174, 198}, 26, 7, 7},
+		"two are missing":        {[]int{6, 78, 102, 126, 150, 174}, 26, 7, 5},
+		"it is new":              {[]int{6, 30}, 26, 2, 2},
+		"it has stopped":         {[]int{500}, 26, 7, 0},
+		"tonight's may yet come": {[]int{25, 49}, 26, 2, 2},
+		"it is now too late":     {[]int{27, 51}, 26, 3, 2},
+		"around midnight":        {[]int{7, 33, 55, 81}, 26, 4, 4},
+		"around noon":            {[]int{19, 45, 67, 93}, 26, 4, 4},
+		"twice in one night":     {[]int{5, 7, 54}, 26, 3, 2},
+		"weekly":                 {[]int{30, 198}, 8 * 24, 1, 1},
+		"weekly, and missed":     {[]int{222}, 8 * 24, 1, 0},
+		"every 36 hours":         {[]int{0, 36, 72, 108, 144}, 40, 5, 5},
 		"none is expected":       {[]int{100}, 0, 1, 1},
-		"dated in the future":    {[]int{-100}, 1, 0, 0},
+		"dated in the future":    {[]int{-100}, 26, 0, 0},
 	} {
 		var times []time.Time
 		for _, hours := range c.hoursAgo {
 			times = append(times, morning.Add(-time.Duration(hours)*time.Hour))
 		}
-		if due, met := (period{morning.Add(-7 * day), morning, morning.Add(-grace), c.every}).count(times); due != c.due || met != c.met {
+		if due, met := (period{morning.Add(-7 * day), morning, morning.Add(-grace), time.Duration(c.within) * time.Hour}).count(times); due != c.due || met != c.met {
 			t.Errorf("%s: %d were due and %d met, want %d and %d", name, due, met, c.due, c.met)
 		}
+	}
+}
+
+func TestADatasetWhoseSnapshotsAreAllFreedKeepsItsRow(t *testing.T) {
+	s := newSite(t, "a")
+	s.Log.Continue(s.tx, 1)
+	id := s.commit("hr", 5*day, record.Snapshot{})
+	s.check(s.Lives.Forget(s.tx, id))
+	s.Trash.Release(s.tx, s.Lives.Of(s.tx, []record.ID{id}), 0)
+	if _, known := s.Snapshots.Lookup(s.tx, id); known {
+		t.Fatal("the snapshot is not freed")
+	}
+	rows := []api.DatasetEvidence{{Host: "hr"}, {Host: "new"}}
+	gone := withoutRows(catalog.FreedDatasets(s.tx), rows, trust.Identity{Role: trust.Admin})
+	for name := range gone {
+		rows = append(rows, api.DatasetEvidence{Host: name.Host, Dataset: name.Dataset, Due: 5, Met: 1})
+	}
+	if rows = withoutNeedlessRows(rows, gone); len(rows) != 2 || rows[0].Host != "new" || rows[1].Dataset != "default" {
+		t.Errorf("the rows are %+v", rows)
 	}
 }

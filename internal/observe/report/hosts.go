@@ -50,6 +50,8 @@ type judge struct {
 	placed    members.Placement
 	expected  expectations
 	book      *jobs.Book
+	dues      dues
+	r         kv.Reader
 	// enrolled holds the hosts that have had a credential: false if each of those
 	// has been revoked by itself. One that went with its node or issuer leaves a host that should be backing up.
 	enrolled map[string]bool
@@ -70,7 +72,7 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 	enrolled := f.update(r, now, 0)
 	j := judge{
 		Conditions: sites, histories: cat.Snapshots.Histories(r), now: now, elapsed: cat.Trash.Elapsed(r), placed: cat.Mesh.Placement(r),
-		expected: f.expected, enrolled: enrolled,
+		expected: f.expected, enrolled: enrolled, r: r,
 		listsObjects: func(b api.Bucket, site string) bool {
 			return across.ListsObjects(r, cat, bucket.ID{Owner: b.Host, Name: b.Name}, site)
 		},
@@ -112,13 +114,13 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 		rows = append(rows, row)
 		seen[name], seen[catalog.DatasetName{Host: name.Host}] = true, true
 	}
+	rows = append(rows, central.neverRan(seen)...) // A bucket can meet an expectation, but stands in for no job.
 	for _, b := range sites.Buckets {
 		if !b.ReadOnly {
 			rows = append(rows, j.bucket(b))
 			seen[catalog.DatasetName{Host: b.Host, Dataset: b.Name}], seen[catalog.DatasetName{Host: b.Host}] = true, true
 		}
 	}
-	rows = append(rows, central.neverRan(seen)...)
 	rows = append(rows, j.neverSeen(seen)...)
 	uncovered := central.uncovered(rows)
 	standing, _ := f.sortFailures()

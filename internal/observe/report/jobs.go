@@ -14,7 +14,6 @@ import (
 type central struct {
 	*judge
 	snapshots *catalog.Snapshots
-	r         kv.Reader
 	// hosts are enrolled and not revoked, in order.
 	hosts []string
 }
@@ -23,8 +22,8 @@ func (f *figures) central(j *judge, r kv.Reader) *central {
 	if jobs.Changes.Moved(r, &f.jobsMark) || f.jobs == nil {
 		f.jobs = jobs.Load(f.cat, r)
 	}
-	j.book = f.jobs
-	c := &central{judge: j, snapshots: f.cat.Snapshots, r: r}
+	j.book, j.dues = f.jobs, loadDues(r, j.expected, f.jobs)
+	c := &central{judge: j, snapshots: f.cat.Snapshots}
 	for host, active := range j.enrolled {
 		if active && c.book.InUse() {
 			c.hosts = append(c.hosts, host)
@@ -34,27 +33,16 @@ func (f *figures) central(j *judge, r kv.Reader) *central {
 	return c
 }
 
-// expectation passes over one that has written off a central job by its name, as when that was removed, once the job is due again.
-func (j *judge) expectation(name catalog.DatasetName, first api.Expectation) api.Expectation {
-	writesOff := func(e api.Expectation) bool { return e.Never && e.Datasets == name.Dataset }
-	if !writesOff(first) {
-		return first
-	} else if job := j.book.Job(name.Host, name.Dataset); job == nil || job.Period() == 0 || job.Paused {
-		return first
-	}
-	return slices.DeleteFunc(slices.Clone(j.expected), writesOff).of(name.Host, name.Dataset)
-}
-
 // writtenOff reports whether nothing is expected of a dataset.
 func (j *judge) writtenOff(name catalog.DatasetName) bool {
-	return j.expectation(name, j.expected.of(name.Host, name.Dataset)).Never
+	return j.dues.of(j.r, name, j.expected.of(name.Host, name.Dataset)).Never
 }
 
 func madeCentrally(e *catalog.Entry) bool { return e.Snapshot.Job().Central() }
 
 // findings returns those that a dataset has for its central job.
 func (c *central) findings(name catalog.DatasetName, d *digest) []api.Finding {
-	expected := c.expectation(name, d.expected)
+	expected := c.dues.of(c.r, name, d.expected)
 	switch job := c.book.Job(name.Host, name.Dataset); {
 	case expected.Never:
 	case job == nil && len(d.snapshots) > 0 && madeCentrally(d.snapshots[0]):
@@ -62,14 +50,8 @@ func (c *central) findings(name catalog.DatasetName, d *digest) []api.Finding {
 	case job == nil:
 	case job.Paused:
 		return []api.Finding{api.JobPaused}
-	default:
-		within := job.LateAfter()
-		if expected.Hosts != "" { // An operator has said otherwise.
-			within = expected.Within
-		}
-		if within > 0 && !c.ranWithin(name, d, within) {
-			return []api.Finding{api.Late}
-		}
+	case expected.Within > 0 && !c.ranWithin(name, d, expected.Within):
+		return []api.Finding{api.Late}
 	}
 	return nil
 }

@@ -110,3 +110,24 @@ func TestJobsThatSaveLessAreShown(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderExpectationHidesNoJob(t *testing.T) {
+	s := newSite(t, "a")
+	s.check(s.expect(api.Expectation{Hosts: "mail", Datasets: "*", Never: true}))
+	s.enroll("mail", "mail")
+	s.edit(jobs.Set, jobOf("files", "mail", timetable.Schedule{Every: day}), 0)
+	s.ran("mail", "files", 5*day)
+	s.shows("mail[late]")
+	s.check(s.expect(api.Expectation{Hosts: "mail", Datasets: "*", Within: 8 * day}))
+	s.shows("mail[]")
+	s.check(settings.Set(s.Log, s.tx, "access/1/claims", "mail/1", []byte{0xa0})) // It is enrolled again.
+	s.shows("mail[late]")
+}
+
+func TestABucketStandsInForNoJob(t *testing.T) {
+	s := newSite(t, "a")
+	s.enroll("db", "db")
+	s.edit(jobs.Set, jobOf("postgres", "db", timetable.Schedule{Every: day}), 0)
+	s.sites.Buckets = []api.Bucket{{Host: "db", Name: "postgres", Changed: morning}}
+	s.shows("db[never_seen] db[]")
+}

@@ -19,7 +19,7 @@ func (f *figures) excuseRetired(r kv.Reader, rows []api.DatasetReport) []api.Dat
 	retired := retention.Retired(r, access.Register{Catalog: f.cat}.Enrolment)
 	left := rows[:0]
 	for _, row := range rows {
-		if date, is := retired[row.Host]; is && (row.Revoked || !row.LastBackup.After(date)) { // An administrator needs no credential to use the name again.
+		if _, is := retired[row.Host]; is {
 			if !row.Seen() {
 				continue
 			}

@@ -55,3 +55,15 @@ func Times(r kv.Reader, first byte) iter.Seq2[DatasetName, time.Time] {
 		}
 	}
 }
+
+// FreedDatasets returns the datasets that have FreedHours, in order.
+func FreedDatasets(r kv.Reader) (names []DatasetName) {
+	for from, end := []byte(freedHoursPrefix), kv.PrefixEnd([]byte(freedHoursPrefix)); ; {
+		next := table.Take(r.Scan(from, end), 1)
+		if len(next) == 0 {
+			return names
+		}
+		name := datasetOf(next[0].Key)
+		names, from = append(names, name), kv.PrefixEnd(freedHoursKey(name))
+	}
+}

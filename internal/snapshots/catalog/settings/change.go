@@ -10,8 +10,9 @@ import (
 // Change is one assignment of a value.
 type Change struct {
 	version
-	// At is the position of its record.
-	At record.Dot
+	// At is the position of its record, and Clock that record's Lamport clock.
+	At    record.Dot
+	Clock uint64
 }
 
 // All returns the changes, including the removals.

@@ -117,3 +117,11 @@ func InEffect(r kv.Reader, rec *record.Record) bool {
 	}
 	return current.Stamp.At == rec.At
 }
+
+// LastClock returns the highest Lamport clock among a topic's keys with a prefix, or zero. A record that knew of them has a higher one.
+func LastClock(r kv.Reader, topic, prefix string) (clock uint64) {
+	for _, v := range kv.Prefix(r, settingKey(topic, prefix)) {
+		clock = max(clock, kv.Decode[Stamped](v).Stamp.Clock)
+	}
+	return clock
+}

@@ -178,10 +178,10 @@ func everAssigned(r kv.Reader, topic string) []Versions { return assignedUnder(r
 // assignedUnder reads the plain settings and the versions whose keys have these prefixes.
 func assignedUnder(r kv.Reader, topic, plainPrefix, versionPrefix string) (all []Versions) {
 	byName := map[string]Versions{}
-	add := func(name string, one version, at record.Dot) {
+	add := func(name string, one version, at ledger.Stamp) {
 		v := byName[name]
 		v.Name, v.label = name, max(v.label, one.Label)
-		if change := (Change{one, at}); len(one.Value) == 0 {
+		if change := (Change{one, at.At, at.Clock}); len(one.Value) == 0 {
 			v.Removed, v.removals = true, append(v.removals, change)
 		} else {
 			v.Values, v.Changes = append(v.Values, one.Value), append(v.Changes, change)
@@ -191,14 +191,14 @@ func assignedUnder(r kv.Reader, topic, plainPrefix, versionPrefix string) (all [
 	for _, value := range kv.Prefix(r, settingKey(topic, plainPrefix)) {
 		plain := kv.Decode[Stamped](value)
 		if _, counts := unreplaced(r, topic, plain); counts {
-			add(plain.Key, version{Value: plain.Value}, plain.Stamp.At)
+			add(plain.Key, version{Value: plain.Value}, plain.Stamp)
 		}
 	}
 	for _, value := range kv.Prefix(r, settingKey(versionsTopic, versionKey(topic, versionPrefix))) {
 		var one version
 		setting := kv.Decode[Stamped](value)
 		if _, name := splitVersionKey(setting.Key); len(setting.Value) > 0 && kv.Unmarshal(setting.Value, &one) == nil && !replaced(r, setting.Key) {
-			add(name, one, setting.Stamp.At)
+			add(name, one, setting.Stamp)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
