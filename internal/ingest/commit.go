@@ -216,7 +216,11 @@ func (in *Service) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 		}
 	}
 	if kv.Format(r) >= 6 { // A site that does not know these keys skips them, and is no worse off than without them.
-		s.Follow(req.Machine, parents)
+		if kv.Format(r) >= 7 {
+			s.Follow(req.Machine, parents)
+		} else {
+			s.FollowAsFormat6(req.Machine, parents)
+		}
 		s.Outlived = req.Outlived
 	}
 	s.Began, s.Passed = req.Began, in.Catalog.Passed(r, &s)

@@ -65,6 +65,9 @@ func TestRevokingAnAdministratorEndsWhatTheyIssued(t *testing.T) {
 	host.backup("still backing up")
 	admin.exits(0, "credential", "revoke", "admin", "rogue", "--enrolled")
 	harness.Eventually(t, "the host is refused", host.denied)
+	if listed := ask[[]api.Host](admin, "host", "list"); len(listed) != 1 || !listed[0].Revoked {
+		t.Errorf("the host that was revoked with its issuer is listed as %+v", listed)
+	}
 	// The host is expected to back up until an operator says otherwise, even if it is revoked by name.
 	admin.exits(0, "expect", "web", "--within", "1s")
 	late := func() bool { return ask[api.ReportResponse](admin, "report").Counts[api.Late] == 1 }

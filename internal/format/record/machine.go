@@ -72,7 +72,12 @@ func (list Machines) Has(m Machine) bool {
 }
 
 // Follow sets the Machine and the Followed of a new snapshot, given the machine that its host named.
-func (s *Snapshot) Follow(m Machine, parents []*Snapshot) {
+func (s *Snapshot) Follow(m Machine, parents []*Snapshot) { s.follow(m, parents, false) }
+
+// FollowAsFormat6 is Follow for a commit of that format, which took the last of several machines that a backup may be of.
+func (s *Snapshot) FollowAsFormat6(m Machine, parents []*Snapshot) { s.follow(m, parents, true) }
+
+func (s *Snapshot) follow(m Machine, parents []*Snapshot, takeLast bool) {
 	var before []Machine
 	for _, parent := range parents {
 		for _, other := range append(slices.Collect(parent.Followed.All()), parent.Machine) {
@@ -82,12 +87,12 @@ func (s *Snapshot) Follow(m Machine, parents []*Snapshot) {
 		}
 	}
 	// Only root can read the firmware's UUID, and a container may have no machine ID. A backup that
-	// lacks one value is of the last machine that has both, and agrees in the other.
-	s.Machine = m
-	for _, other := range before {
-		if m != 0 && other.system() != 0 && other.firmware() != 0 && !m.Differs(other) {
-			s.Machine = other
-		}
+	// lacks one value is of the machine that has both and agrees in the other, if there is only one.
+	agreeing := slices.DeleteFunc(slices.Clone(before), func(other Machine) bool {
+		return m == 0 || other.system() == 0 || other.firmware() == 0 || m.Differs(other)
+	})
+	if s.Machine = m; len(agreeing) == 1 || takeLast && len(agreeing) > 0 {
+		s.Machine = agreeing[len(agreeing)-1]
 	}
 	before = slices.DeleteFunc(before, func(other Machine) bool { return other == s.Machine })
 	if len(before) > maxFollowed {

@@ -114,3 +114,13 @@ func TestMachinesAtSitesThatAreApartAlternateByTheClock(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupThatMayBeOfEitherCloneIsFiledUnderNeither(t *testing.T) {
+	original, clone, withoutRoot := NewMachine(1, 1), NewMachine(1, 2), NewMachine(1, 0)
+	if got := line(original, withoutRoot)[0].Machine; got != original {
+		t.Errorf("beside one machine, it is of %v", got)
+	}
+	if got := line(original, clone, withoutRoot)[0].Machine; got != withoutRoot {
+		t.Errorf("beside two machines, it is of %v", got)
+	}
+}
