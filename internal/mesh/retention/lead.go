@@ -75,6 +75,10 @@ type scope struct {
 	shared bool
 }
 
+func (s scope) thinsAt(site string, placed members.Placement, host string) bool {
+	return !s.shared || slices.Index(appliers(placed, host), site) == 0
+}
+
 // appliers returns the sites that apply a host's limits, by name: its keepers, or all members if it has none.
 func appliers(placed members.Placement, host string) []string {
 	if keepers := placed.Keepers(host); len(keepers) > 0 {
@@ -83,10 +87,13 @@ func appliers(placed members.Placement, host string) []string {
 	return placed.Under().Keepers(host)
 }
 
-// leaveThinning keeps those of some planned snapshots that are not past a limit.
-func leaveThinning(jobs [][]*candidate) {
+// leaveThinning keeps those of some planned snapshots that are not past a limit, unless this site thins them.
+func leaveThinning(jobs [][]*candidate, thins bool) {
+	if thins {
+		return
+	}
 	for _, c := range slices.Concat(jobs...) {
-		if c.past == nil {
+		if c.past == nil && !c.kept() {
 			c.keep("left to the first keeper")
 		}
 	}

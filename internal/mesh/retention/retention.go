@@ -213,17 +213,16 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, in scope, wi
 			if req.Dataset != "" && name.Dataset != req.Dataset || p.leavesOut(name.Host) {
 				continue
 			}
-			covering, onlyLimits := p.covering(name), in.shared && slices.Index(appliers(p.placed, name.Host), c.Site) != 0
-			if p.limits, p.soonest = p.limitsOf(r, name), 0; (len(covering) == 0 || onlyLimits) && p.limits.none() {
+			covering := p.covering(name)
+			thins := len(covering) > 0 && in.thinsAt(c.Site, p.placed, name.Host)
+			if p.limits, p.soonest = p.limitsOf(r, name), 0; !thins && p.limits.none() {
 				continue
 			}
 			jobs := p.planJobs(covering, p.byJob(histories.Whole(name))...)
 			if !withCost {
 				t.alarms.set(name, p.soonest)
 			}
-			if onlyLimits {
-				leaveThinning(jobs)
-			}
+			leaveThinning(jobs, thins)
 			for _, d := range p.decisions(jobs) {
 				resp.Verdicts = append(resp.Verdicts, d.Verdict)
 			}

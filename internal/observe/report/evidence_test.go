@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // The 2,000 snapshots of one host are spread over all parts of the catalog.
@@ -76,6 +77,7 @@ func TestNightsAreCountedAroundADatasetsUsualTime(t *testing.T) {
 
 func TestADatasetWhoseSnapshotsAreAllFreedKeepsItsRow(t *testing.T) {
 	s := newSite(t, "a")
+	kv.Store(s.tx, []byte(kv.FormatKey), version.Latest)
 	s.Log.Continue(s.tx, 1)
 	id := s.commit("hr", 5*day, record.Snapshot{})
 	s.check(s.Lives.Forget(s.tx, id))
