@@ -100,7 +100,7 @@ func timeOfDay(text string) (time.Duration, error) {
 func (w window) on(t time.Time, days int) (opens, closes time.Time) {
 	year, month, date := t.In(w.zone).Date()
 	at := func(d time.Duration) time.Time {
-		return time.Date(year, month, date+days, 0, int(d/time.Minute), 0, 0, w.zone)
+		return clock.Reaches(time.Date(year, month, date+days, 0, 0, 0, 0, time.UTC).Add(d), w.zone)
 	}
 	return at(w.start), later(at(w.start).Add(time.Minute), at(w.end))
 }
@@ -142,4 +142,15 @@ func (s Schedule) Next(since, last time.Time, place Place, local *time.Location)
 			return opens.Add(place.within(closes.Sub(opens)*3/4, gap)) // The last quarter is for the last backups.
 		}
 	}
+}
+
+// SkipsADate reports whether a host that gets the schedule now, and waits for its next window, has no run on some date and is late.
+func (s Schedule) SkipsADate(now, last time.Time, local *time.Location) bool {
+	w, err := s.window(local)
+	if err != nil {
+		return false
+	}
+	next := s.Next(now, last, Place{}, local)
+	year, month, date := last.In(w.zone).Date()
+	return next.Sub(last) > s.LateAfter() && !next.Before(clock.Reaches(time.Date(year, month, date+2, 0, 0, 0, 0, time.UTC), w.zone))
 }

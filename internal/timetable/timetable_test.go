@@ -1,6 +1,10 @@
 package timetable_test
 
 import (
+	"archive/zip"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +78,40 @@ func TestWhenAJobIsDue(t *testing.T) {
 	} {
 		if got := c.Next(c.since, c.last, c.place, tokyo); !got.Equal(c.want) {
 			t.Errorf("%s: it is due at %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+// zoneNames returns the zones of Go's own database.
+func zoneNames(t *testing.T) (names []string) {
+	root, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	archive, err := zip.OpenReader(filepath.Join(strings.TrimSpace(string(root)), "lib/time/zoneinfo.zip"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	for _, file := range archive.File {
+		names = append(names, file.Name)
+	}
+	return names
+}
+
+func TestInEveryZoneAJobStartsOnEachDateAndNeverBeforeItsWindow(t *testing.T) {
+	for _, name := range zoneNames(t) {
+		z := zone(t, name)
+		for _, opens := range []string{"00:00", "01:00", "02:00", "02:30", "03:00"} {
+			s := timetable.Schedule{Daily: opens + "-04:00"}
+			since := time.Date(2026, 12, 31, 12, 0, 0, 0, z)
+			last := since
+			for date := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC); date.Year() == 2027; date = date.AddDate(0, 0, 1) {
+				last = s.Next(since, last, timetable.Place{}, z).In(z)
+				if shown := last.Format("15:04"); last.YearDay() != date.YearDay() || shown < opens || shown > "04:00" {
+					t.Fatalf("%s in %s: the run of %s starts at %s", s.Daily, name, date.Format(time.DateOnly), last)
+				}
+			}
 		}
 	}
 }

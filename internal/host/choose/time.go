@@ -2,10 +2,10 @@ package choose
 
 import (
 	"fmt"
-	"sort"
 	"strings"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -22,7 +22,10 @@ func ParseTime(written string, end bool) (time.Time, error) {
 		time.DateTime:               func(t time.Time) time.Time { return t.Add(time.Second) },
 		"2006-01-02 15:04:05Z07:00": func(t time.Time) time.Time { return t.Add(time.Second) },
 	} {
-		t, err := time.ParseInLocation(layout, strings.Replace(written, "T", " ", 1), time.Local)
+		t, err := time.Parse(layout, strings.Replace(written, "T", " ", 1))
+		if err == nil && !strings.Contains(layout, "Z") {
+			t = clock.Reaches(t, time.Local)
+		}
 		if twin, twice := text.Twin(t); err == nil && twice && !strings.Contains(layout, "Z") {
 			return time.Time{}, fmt.Errorf("%q comes twice, since the clocks go back; write %q or %q", written, text.Time(t), text.Time(twin))
 		}
@@ -36,13 +39,5 @@ func ParseTime(written string, end bool) (time.Time, error) {
 	return time.Time{}, fmt.Errorf(`%q is no time; write 2027-01-31, "2027-01-31 18:00" or 2027-01-31T18:00:00Z`, written)
 }
 
-// dawn returns the first local instant of a day that is given in UTC. Where clocks
-// change at midnight, that time of day may come twice or never.
-func dawn(day time.Time) time.Time {
-	const reach = 24 * 60 * 60
-	at := func(i int) time.Time { return time.Unix(day.Unix()-reach+int64(i), 0) }
-	return at(sort.Search(2*reach, func(i int) bool {
-		_, offset := at(i).Zone()
-		return i+offset >= reach
-	}))
-}
+// dawn returns the first local instant of a day that is given in UTC.
+func dawn(day time.Time) time.Time { return clock.Reaches(day, time.Local) }
