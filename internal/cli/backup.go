@@ -120,16 +120,16 @@ func (a *app) runBackup(ctx context.Context, flags *backupFlags, options backup.
 	var tried []*client.Site
 	runner := a.failover(rpc.Full)
 	runner.Sites = func() ([]*client.Site, error) {
-		sites, err := a.sitesBut(func(site config.Site) bool {
+		return a.sitesBut(func(site config.Site) bool {
 			return job.Fence.Check(site.Name) != nil || job.Streams() && failover.HadNoRoom(profile, site.Name)
 		})
-		return awaitInside(sites, job.Fence), err
 	}
+	saving := client.LeavingOnlyFor(ctx, func(site string) bool { return !job.Spent() && job.Fence.Check(site) == nil })
 	runner.RetryFor = time.Duration(flags.retryFor)
 	err = runner.Run(ctx, func(sites []*client.Site) (err error) {
 		site := sites[0]
 		tried = sites
-		result, err = job.Run(ctx, site)
+		result, err = job.Run(saving, site)
 		if rpc.CodeOf(err) == rpc.Full {
 			err = fmt.Errorf("%s: %w", site.Name, err)
 			if job.Spent() {
@@ -151,19 +151,6 @@ func (a *app) runBackup(ctx context.Context, flags *backupFlags, options backup.
 		return nil, err
 	}
 	return &savedBackup{result, tried, time.Since(started)}, nil
-}
-
-// awaitInside keeps a backup from giving up early on a site inside the fence because one outside it answers.
-func awaitInside(sites []*client.Site, fence *failover.Fence) []*client.Site {
-	outside := func(site *client.Site) bool { return fence.Check(site.Name) != nil }
-	for _, site := range sites {
-		if slices.ContainsFunc(site.Fallbacks, outside) && !outside(site) {
-			if site.Fallbacks = slices.DeleteFunc(slices.Clone(site.Fallbacks), outside); len(site.Fallbacks) == 0 {
-				site.Timing = site.Timing.LastResort()
-			}
-		}
-	}
-	return sites
 }
 
 // concludeBackup waits for other sites if it is asked to, and tells the outcome.

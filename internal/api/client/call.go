@@ -113,7 +113,7 @@ func (c *call) run(ctx context.Context) (any, error) {
 		}
 		select {
 		case <-look:
-			if err := c.site.silent(); err != nil {
+			if err := c.site.silent(ctx); err != nil {
 				return nil, c.site.unreachable(err)
 			}
 			look = nil
@@ -125,7 +125,7 @@ func (c *call) run(ctx context.Context) (any, error) {
 			if c.hopeful() {
 				continue
 			}
-			if err := c.verdict(); err != nil {
+			if err := c.verdict(c.site.timing(ctx)); err != nil {
 				return nil, err
 			}
 			if !c.start(ctx) {
@@ -167,17 +167,17 @@ func (c *call) run(ctx context.Context) (any, error) {
 }
 
 // verdict returns the call's error, once it has been in trouble for too long.
-func (c *call) verdict() error {
+func (c *call) verdict(timing Timing) error {
 	if c.trouble.IsZero() {
 		return nil
 	}
-	if c.retired != nil && time.Since(c.trouble) > c.site.Timing.Outage {
+	if c.retired != nil && time.Since(c.trouble) > timing.Outage {
 		return c.retired
 	}
-	if c.nodesDown != nil && time.Since(c.trouble) > c.site.Timing.Outage {
+	if c.nodesDown != nil && time.Since(c.trouble) > timing.Outage {
 		return c.site.unreachable(c.nodesDown)
 	}
-	if end, problem := c.site.hopeless(time.Since(c.trouble), c.lastErr); end {
+	if end, problem := c.site.hopeless(timing, time.Since(c.trouble), c.lastErr); end {
 		return cmp.Or(c.retired, c.site.unreachable(problem))
 	}
 	return nil

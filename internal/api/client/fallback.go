@@ -15,7 +15,8 @@ const headStart, lastChance = 300 * time.Millisecond, 500 * time.Millisecond
 // raceFallbacks returns a channel that is closed if the site turns out to accept
 // no connection while one of its fallbacks does. It looks until ctx ends.
 func (s *Site) raceFallbacks(ctx context.Context) <-chan struct{} {
-	if len(s.Fallbacks) == 0 || s.rpc.Connected() {
+	fallbacks := s.AbleFallbacks(ctx)
+	if len(fallbacks) == 0 || s.rpc.Connected() {
 		return nil
 	}
 	bypassed := make(chan struct{})
@@ -25,7 +26,7 @@ func (s *Site) raceFallbacks(ctx context.Context) <-chan struct{} {
 		}
 		began, accepted := time.Now(), make(chan struct{}, 1)
 		s.dialAll(ctx, func() {})
-		for _, other := range s.Fallbacks {
+		for _, other := range fallbacks {
 			other.dialAll(ctx, func() { wait.Wake(accepted) })
 		}
 		// If the fallback was slow too, so is this host's line, or its name service.

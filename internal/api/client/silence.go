@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -86,9 +87,9 @@ func (s *Site) seemsSilent() (since time.Time, limit time.Duration, seems bool) 
 }
 
 // silent returns an error if the site is. A call that is in trouble asks often.
-func (s *Site) silent() error {
+func (s *Site) silent(ctx context.Context) error {
 	since, limit, seems := s.seemsSilent()
-	if !seems || !slices.ContainsFunc(s.Others, func(other *Site) bool { return other.servedSince(since.Add(limit / 2)) }) {
+	if !seems || !slices.ContainsFunc(able(ctx, s.Others), func(other *Site) bool { return other.servedSince(since.Add(limit / 2)) }) {
 		return nil
 	}
 	s.mu.Lock()

@@ -163,3 +163,22 @@ func TestASilentSiteIsNotCalledOverloaded(t *testing.T) {
 		time.Sleep(2 * time.Minute) // The pings end.
 	})
 }
+
+func TestASilentSiteIsLeftOnlyForOneThatCanTakeTheWork(t *testing.T) {
+	for name, can := range map[string]bool{"another can": true, "no other can": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			mesh := rpctest.NewMemoryMesh(t)
+			site, other := newPath(t, mesh, "s", 3), newPath(t, mesh, "o", 3)
+			site.Others, site.Fallbacks = []*client.Site{other.Site}, []*client.Site{other.Site}
+			ctx := client.LeavingOnlyFor(t.Context(), func(string) bool { return can })
+			if _, err := client.Call(ctx, site.Site, which, nil); err != nil {
+				t.Fatal(err)
+			}
+			site.silence(20 * time.Second)
+			if _, err := client.Call(ctx, site.Site, which, nil); errors.Is(err, client.ErrUnreachable) != can || err != nil && !can {
+				t.Errorf("the call ends with %v", err)
+			}
+			time.Sleep(time.Minute) // The pings end.
+		})
+	}
+}

@@ -362,27 +362,27 @@ func (s *Site) scout() {
 
 // hopeless reports whether a call that has been in trouble for so long should
 // end, and why: what a node says is wrong, or else the call's last failure.
-func (s *Site) hopeless(trouble time.Duration, last error) (end bool, problem error) {
+func (s *Site) hopeless(timing Timing, trouble time.Duration, last error) (end bool, problem error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	allGone, anyGone := true, false
 	for _, n := range s.nodes {
 		allGone, anyGone, problem = allGone && n.refused, anyGone || n.dead, cmp.Or(problem, n.problem)
-		if trouble > s.Timing.Outage/2 && (!s.queuing() || n.calls == 0 && !n.failed.IsZero()) {
+		if trouble > timing.Outage/2 && (!s.queuing() || n.calls == 0 && !n.failed.IsZero()) {
 			s.ping(n) // The verdict needs every node's word.
 		}
 	}
-	limit := s.Timing.Patience
+	limit := timing.Patience
 	switch {
 	case !s.answered && allGone:
 		return true, last
 	case !s.answered && !s.rpc.Connected():
-		limit = s.Timing.FirstContact
-	case (allGone || problem != nil) && time.Since(s.lastReady) > s.Timing.Outage:
-		limit = min(limit, s.Timing.Outage)
+		limit = timing.FirstContact
+	case (allGone || problem != nil) && time.Since(s.lastReady) > timing.Outage:
+		limit = min(limit, timing.Outage)
 	}
 	// The pause between two refusals is no silence, and must not hide their reason.
-	if s.takesNoConnection() && time.Since(s.quiet.since) >= s.Timing.Silence/2 && problem == nil && s.answered && !refusesConnections(last) {
+	if s.takesNoConnection() && time.Since(s.quiet.since) >= timing.Silence/2 && problem == nil && s.answered && !refusesConnections(last) {
 		problem = s.quiet.reason(false)
 	}
 	switch {

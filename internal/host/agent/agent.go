@@ -116,7 +116,7 @@ func (a *agent) startDue(ctx context.Context) time.Duration {
 			continue
 		}
 		left := longestSleep
-		if next := job.parsed.Next(job.Since, job.Last, job.Place, time.Local); !next.IsZero() && !job.parsed.Paused {
+		if next := job.parsed.Next(job.Since, job.Last, job.Place, clock.HostZone()); !next.IsZero() && !job.parsed.Paused {
 			left = max(next.Sub(now), time.Until(a.retries[name].at))
 		}
 		if left > 0 && len(a.asked[name]) == 0 {
@@ -229,7 +229,7 @@ func (a *agent) takeJobs(resp *api.PollResponse) (refused map[string]error) {
 	}
 	for name, place := range resp.Places {
 		if job := a.state.Jobs[name]; job != nil {
-			job.Place = place // It is not worth a write of its own.
+			job.takePlace(place, clock.Now()) // It is not worth a write of its own.
 		}
 	}
 	for _, ask := range resp.Asks {

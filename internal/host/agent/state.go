@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/filelock"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -155,8 +156,12 @@ func (s *state) set(sent api.AgentJob, now time.Time) error {
 		return err
 	}
 	// A new window starts no run at once, unless the host would otherwise go without one for a night.
-	if job.parsed == nil || parsed.Schedule != job.parsed.Schedule && (job.parsed.Period() == 0 || now.Sub(job.Last) < api.Night) {
-		job.Since = now
+	if job.parsed == nil || parsed.Schedule != job.parsed.Schedule {
+		missesANight := now.Sub(job.Last) >= api.Night || parsed.SkipsADate(now, job.Last, clock.HostZone())
+		if job.parsed == nil || job.parsed.Period() == 0 || !missesANight {
+			job.Since = now
+		}
+		job.Place = timetable.Place{}
 	}
 	job.AgentJob, job.parsed, job.refused = sent, parsed, nil
 	return nil
@@ -177,6 +182,17 @@ func (j *keptJob) held() api.AgentJob {
 		last = *j.refused
 	}
 	return api.AgentJob{Name: last.Name, Revision: last.Revision, Sum: last.Sum}
+}
+
+// takePlace takes the host's turn from a site, unless it is waiting for the one that it has. A site's order changes as hosts are
+// saved, and a rank that has moved up would have passed.
+func (j *keptJob) takePlace(place timetable.Place, now time.Time) {
+	if j.parsed != nil && j.Place.Hosts > 0 {
+		if opens := j.parsed.Next(j.Since, j.Last, timetable.Place{}, clock.HostZone()); !opens.IsZero() && !opens.After(now) {
+			return
+		}
+	}
+	j.Place = place
 }
 
 // mendClock keeps the times of a clock that was ahead from putting the job off until then. It reports whether it changed them.

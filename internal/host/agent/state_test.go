@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/timetable"
 )
 
 func sent(t *testing.T, revision uint64, fields map[string]any) api.AgentJob {
@@ -61,6 +62,36 @@ func TestANewWindowNeitherSkipsANightNorStartsARunAtNoon(t *testing.T) {
 		}
 		if next := job.parsed.Next(job.Since, job.Last, job.Place, time.UTC); next.After(c.change) == c.due {
 			t.Errorf("%+v: it is due at %s", c, next)
+		}
+	}
+}
+
+func TestAWindowThatMovesBeforeTheChangeSkipsNoDate(t *testing.T) {
+	at := func(day, hour int) time.Time { return time.Date(2027, 1, day, hour, 0, 0, 0, time.UTC) }
+	s := loadState(t.TempDir(), t.Errorf)
+	_ = s.set(sent(t, 1, map[string]any{"Daily": "22:00-23:00", "Zone": "UTC"}), at(1, 12))
+	job := s.Jobs["files"]
+	job.Last = at(1, 22)
+	if err := s.set(sent(t, 2, map[string]any{"Daily": "15:00-16:00", "Zone": "UTC"}), at(2, 17)); err != nil {
+		t.Fatal(err)
+	}
+	if next := job.parsed.Next(job.Since, job.Last, job.Place, time.UTC); next.After(at(2, 17)) {
+		t.Errorf("it is due at %s", next)
+	}
+}
+
+func TestAHostKeepsItsTurnWhileItsWindowIsOpen(t *testing.T) {
+	at := func(day, hour int) time.Time { return time.Date(2027, 1, day, hour, 0, 0, 0, time.UTC) }
+	s := loadState(t.TempDir(), t.Errorf)
+	_ = s.set(sent(t, 1, map[string]any{"Daily": "01:00-05:00", "Zone": "UTC"}), at(1, 2))
+	job := s.Jobs["files"]
+	for _, step := range []struct {
+		last, now  time.Time
+		told, want int
+	}{{now: at(1, 2), told: 900, want: 900}, {now: at(1, 3), told: 5, want: 900}, {last: at(1, 3), now: at(1, 4), told: 7, want: 7}} {
+		job.Last = step.last
+		if job.takePlace(timetable.Place{Rank: step.told, Hosts: 1000}, step.now); job.Place.Rank != step.want {
+			t.Errorf("at %s the rank is %d, and not %d", step.now, job.Place.Rank, step.want)
 		}
 	}
 }

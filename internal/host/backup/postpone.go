@@ -30,7 +30,7 @@ func (b *Backup) begin(ctx context.Context, site *client.Site, req *api.BeginReq
 	if b.DryRun || !b.committing.IsZero() || ctx.Err() != nil { // A site that got a commit may have saved it.
 		return begun, err
 	}
-	why := b.postponed.judge(site, begun, err)
+	why := b.postponed.judge(ctx, site, begun, err)
 	if why == nil {
 		return begun, err
 	}
@@ -41,13 +41,13 @@ func (b *Backup) begin(ctx context.Context, site *client.Site, req *api.BeginReq
 }
 
 // judge returns the reason to postpone a site that has answered thus, or nil.
-func (p *postponement) judge(site *client.Site, begun *api.BeginResponse, err error) (why error) {
+func (p *postponement) judge(ctx context.Context, site *client.Site, begun *api.BeginResponse, err error) (why error) {
 	repairing := fmt.Errorf("site %s must repair this host's data before it confirms a backup", site.Name)
 	switch {
 	case p.sites[site.Name]:
 		return nil
 	case p.sites == nil:
-		if err != nil || !begun.Repairing || len(site.Fallbacks) == 0 {
+		if err != nil || !begun.Repairing || len(site.AbleFallbacks(ctx)) == 0 {
 			return nil
 		}
 		if why, p.sites = repairing, map[string]bool{}; begun.Base != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
@@ -18,8 +19,10 @@ import (
 // take the host, so the host must refuse too. It is kept in the cache, and only a site that has its rules changes it.
 // The nil Fence allows every site, and learns nothing.
 type Fence struct {
-	known      api.Fence
 	host, file string
+
+	mu    sync.Mutex
+	known api.Fence
 }
 
 // RecallFence reads it.
@@ -36,6 +39,8 @@ func (f *Fence) Known() api.Fence {
 	if f == nil {
 		return api.Fence{}
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	return f.known
 }
 
@@ -44,6 +49,8 @@ func (f *Fence) Learn(told *api.Fence) {
 	if f == nil || told == nil {
 		return
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	before, _ := json.Marshal(f.known) // It has only strings and numbers.
 	after, _ := json.Marshal(told)
 	if told.Fenced || f.known.Fenced {
@@ -54,7 +61,8 @@ func (f *Fence) Learn(told *api.Fence) {
 }
 
 func (f *Fence) request() *api.FenceRequest {
-	return &api.FenceRequest{Host: f.host, Rules: f.known.Rules, Names: f.known.Names}
+	known := f.Known()
+	return &api.FenceRequest{Host: f.host, Rules: known.Rules, Names: known.Names}
 }
 
 // Ask learns from a site, if that or this machine knows of any fence. A site of an earlier release would not know the call.
@@ -62,7 +70,7 @@ func (f *Fence) Ask(ctx context.Context, site *client.Site) error {
 	if f == nil {
 		return nil
 	}
-	if pong, err := client.Call(ctx, site, api.Ping, &rpc.Empty{}); err != nil || !pong.Fences && !f.known.Fenced {
+	if pong, err := client.Call(ctx, site, api.Ping, &rpc.Empty{}); err != nil || !pong.Fences && !f.Known().Fenced {
 		return err
 	}
 	resp, err := client.Call(ctx, site, api.AskFence, f.request())
@@ -85,7 +93,7 @@ func (f *Fence) Check(site string) error {
 	if f.Known().Allows(site) {
 		return nil
 	}
-	return OutsideError{f.known.Outside(site, f.host)}
+	return OutsideError{f.Known().Outside(site, f.host)}
 }
 
 // Explain returns an OutsideError in place of a site's refusal, if the fence is the reason for that.
@@ -104,15 +112,15 @@ func (f *Fence) Explain(ctx context.Context, site *client.Site, refusal error) e
 func ReportFailure(ctx context.Context, profile *config.Profile, sites []config.Site, req *api.FailureRequest) error {
 	return atFirstReady(ctx, profile, sites, func(ctx context.Context, n *node) error {
 		f := RecallFence(profile, req.Host)
-		if n.mayFence || f.known.Fenced {
+		if n.mayFence || f.Known().Fenced {
 			resp, err := api.AskFence.Call(ctx, n.client, n.addr, f.request())
-			if err != nil && !f.known.Fenced {
+			if err != nil && !f.Known().Fenced {
 				return fmt.Errorf("ask for the host's fence: %w", err)
 			} else if err == nil {
 				f.Learn(resp.Fence)
 			}
 		}
-		if f.known.Fenced {
+		if f.Known().Fenced {
 			req.Message = api.FencedMessage
 		}
 		_, err := api.BackupFailed.Call(ctx, n.client, n.addr, req)
