@@ -125,7 +125,7 @@ func (p Place) within(span, gap time.Duration) time.Duration {
 
 // Next returns when a job is next to start, which has passed if it is due, or zero if it never is.
 // since is when the host got the schedule, and last when the last run that counts began, or zero.
-// However many windows were missed, one run makes up for them.
+// However many windows were missed, one run makes up for them. If a window has moved so far that the host would be late, it first runs once more at the old time.
 func (s Schedule) Next(since, last time.Time, place Place, local *time.Location) time.Time {
 	w, err := s.window(local)
 	switch {
@@ -139,18 +139,11 @@ func (s Schedule) Next(since, last time.Time, place Place, local *time.Location)
 	for days := -2; ; days++ {
 		if opens, closes := w.on(later(since, last), days); opens.After(last) && closes.After(since) {
 			opens = later(opens, since)
-			return opens.Add(place.within(closes.Sub(opens)*3/4, gap)) // The last quarter is for the last backups.
+			start := opens.Add(place.within(closes.Sub(opens)*3/4, gap)) // The last quarter is for the last backups.
+			if moved := since.After(last) && since.Sub(last) < day; moved && start.Sub(last) > s.LateAfter() {
+				return last.Add(day)
+			}
+			return start
 		}
 	}
-}
-
-// SkipsADate reports whether a host that gets the schedule now, and waits for its next window, has no run on some date and is late.
-func (s Schedule) SkipsADate(now, last time.Time, local *time.Location) bool {
-	w, err := s.window(local)
-	if err != nil {
-		return false
-	}
-	next := s.Next(now, last, Place{}, local)
-	year, month, date := last.In(w.zone).Date()
-	return next.Sub(last) > s.LateAfter() && !next.Before(clock.Reaches(time.Date(year, month, date+2, 0, 0, 0, 0, time.UTC), w.zone))
 }

@@ -6,6 +6,10 @@
 
 **Cause.** A new window counted as missed only if the last run was already 20 hours old.
 
-**Fix.** It also counts as missed if waiting would leave a date without a run, and make the host late. Lateness alone was tried on paper: a window that is moved from 02:00 to 05:00 would then start a run, with its hooks, at noon.
+**Fix.** If the new window would make the host late, the job runs once more a day after its last run. That is a time which the operator had chosen.
 
-**Test.** `TestAWindowThatMovesBeforeTheChangeSkipsNoDate`.
+**What failed.** Running at once whenever the host would be late starts a job, with its hooks, at noon when its window moves from 02:00 to 05:00. Running at once only if a date would be skipped was built, and left 41 hours between a run at 00:20 and one at 17:20 the next day.
+
+**Test.** `TestAMovedWindowMakesNoHostLate`.
+
+**Cost.** After such a move the job can run twice on one date.

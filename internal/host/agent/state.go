@@ -157,8 +157,7 @@ func (s *state) set(sent api.AgentJob, now time.Time) error {
 	}
 	// A new window starts no run at once, unless the host would otherwise go without one for a night.
 	if job.parsed == nil || parsed.Schedule != job.parsed.Schedule {
-		missesANight := now.Sub(job.Last) >= api.Night || parsed.SkipsADate(now, job.Last, clock.HostZone())
-		if job.parsed == nil || job.parsed.Period() == 0 || !missesANight {
+		if job.parsed == nil || job.parsed.Period() == 0 || now.Sub(job.Last) < api.Night {
 			job.Since = now
 		}
 		job.Place = timetable.Place{}

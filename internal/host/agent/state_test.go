@@ -66,7 +66,7 @@ func TestANewWindowNeitherSkipsANightNorStartsARunAtNoon(t *testing.T) {
 	}
 }
 
-func TestAWindowThatMovesBeforeTheChangeSkipsNoDate(t *testing.T) {
+func TestAMovedWindowMakesNoHostLate(t *testing.T) {
 	at := func(day, hour int) time.Time { return time.Date(2027, 1, day, hour, 0, 0, 0, time.UTC) }
 	s := loadState(t.TempDir(), t.Errorf)
 	_ = s.set(sent(t, 1, map[string]any{"Daily": "22:00-23:00", "Zone": "UTC"}), at(1, 12))
@@ -75,7 +75,7 @@ func TestAWindowThatMovesBeforeTheChangeSkipsNoDate(t *testing.T) {
 	if err := s.set(sent(t, 2, map[string]any{"Daily": "15:00-16:00", "Zone": "UTC"}), at(2, 17)); err != nil {
 		t.Fatal(err)
 	}
-	if next := job.parsed.Next(job.Since, job.Last, job.Place, time.UTC); next.After(at(2, 17)) {
+	if next := job.parsed.Next(job.Since, job.Last, job.Place, time.UTC); !next.Equal(at(2, 22)) {
 		t.Errorf("it is due at %s", next)
 	}
 }
