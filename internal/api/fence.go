@@ -36,7 +36,7 @@ type Fence struct {
 	Only   []string `cbor:",omitzero"`
 	// Rules are the positions of the placement rules from which it comes.
 	Rules record.Vector `cbor:",omitzero"`
-	// Names are those of the rules that count for the host.
+	// Names are those of the rules that make the fence.
 	Names []string `cbor:"Names?,omitzero"`
 }
 
@@ -48,7 +48,11 @@ func (f Fence) Outside(site, host string) string {
 	if len(f.Only) == 0 {
 		return fmt.Sprintf("site %s may not have the data of host %s, nor may any other, since the fences of its placement rules have no site in common", site, host)
 	}
-	return fmt.Sprintf("site %s may not have the data of host %s, whose fence allows only %s", site, host, strings.Join(f.Only, ", "))
+	why := fmt.Sprintf("site %s may not have the data of host %s, whose fence allows only %s", site, host, strings.Join(f.Only, ", "))
+	if len(f.Names) > 0 {
+		why += ", by the placement rule " + strings.Join(f.Names, " and ")
+	}
+	return why
 }
 
 // FencedMessage stands for the message of a fenced host's failure.

@@ -28,16 +28,20 @@ func (f *front) mustBeInside(host string) (err error) {
 }
 
 // tellFence returns what a host is to remember, or nil if this site may have lost a rule that the host has heard of.
-// A change that the whole mesh has lost binds the host only until an operator changes one of the host's rules again.
-func (f *front) tellFence(r kv.Reader, host string, heard record.Vector, names []string) *api.Fence {
+// A change that the whole mesh has lost binds the host only until an operator changes each of the rules that fenced it again.
+func (f *front) tellFence(r kv.Reader, host string, heard record.Vector, fencing []string) *api.Fence {
 	if kv.Format(r) < 6 || !members.EverRuled(r) {
 		return nil
 	}
 	share := f.shares(r)(host)
-	if !ledger.Vector(r).Covers(heard) && !f.Catalog.Mesh.ChangedSince(r, slices.Concat(share.Rules, names), heard) {
+	if len(fencing) == 0 { // Release 0.6 remembered no names, so a rule must name the host.
+		fencing = slices.DeleteFunc(slices.Clone(share.Rules), func(name string) bool { return name == members.DefaultRule })
+	}
+	unchanged := func(name string) bool { return !members.ChangedSince(r, name, heard) }
+	if !ledger.Vector(r).Covers(heard) && (len(fencing) == 0 || slices.ContainsFunc(fencing, unchanged)) {
 		return nil
 	}
-	return &api.Fence{Fenced: share.Fenced, Only: share.Fence, Rules: members.RulePositions(r), Names: share.Rules}
+	return &api.Fence{Fenced: share.Fenced, Only: share.Fence, Rules: members.RulePositions(r), Names: members.Fencing(r, host)}
 }
 
 func (f *front) askFence(ctx context.Context, req *api.FenceRequest) (*api.FenceResponse, error) {

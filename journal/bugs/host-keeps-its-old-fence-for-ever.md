@@ -6,12 +6,11 @@
 
 **Cause.** A site tells a host its fence only if it has every change to the rules that the host has heard of. A change that was lost with its site never comes.
 
-**Fix.** A site also answers if one of the host's own rules has a change that the host has not heard of, and that every member has acknowledged. Each member's earlier changes have then arrived, so the missing ones are lost, and an operator has spoken since.
-The host remembers its rules' names, so that a removal counts too.
+**Fix.** The host remembers the names of the rules that fence it. A site also answers if each of those has a change that the host has not heard of, and whose site had just fetched the records of every member. The missing changes were then lost before that one was made.
 
-**What failed on paper.** The host's positions covered only the changes that stand. So the *predecessor* of a lost change looked new, and a site that had merely been rolled back would have lifted the fence. Each change now records what its author had heard, and the positions cover that. A change from release 0.6 has no such record, and never counts as new.
-Asking all members afresh would prove the loss, but not that an operator has decided anything since. Clocks can't order changes across a cut.
+**What failed.** The [first fix](default-rule-lifts-a-lost-fence.md) took any rule that counts for the host, and any change that all members had acknowledged.
+On paper, the host's positions covered only the changes that stand. So the *predecessor* of a lost change looked new, and a site that had merely been rolled back would have lifted the fence. Each change now records what its author had heard, and the positions cover that.
 
-**Tests.** `TestAHostFollowsItsRuleOnceThatIsChangedAfterALostChange`, in which a rule for other hosts lifts nothing. `TestAHostRefusesASiteThatHasLostTheFence` still passes.
+**Tests.** `TestAHostFollowsItsRuleOnceThatIsChangedAfterALostChange`. `TestAHostRefusesASiteThatHasLostTheFence` still passes.
 
-**Cost.** It needs format 7 between sites. A host that last backed up with 0.6 knows no names, so it follows only a rule that is set, and not a removal.
+**Cost.** It needs format 7 between sites. `placement set` and `remove` ask every member first, and wait up to three seconds for a silent one. A host that last backed up with 0.6 knows no names, so it follows only a rule whose patterns cover it.

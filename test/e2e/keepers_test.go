@@ -67,9 +67,13 @@ func TestAHostFollowsItsRuleOnceThatIsChangedAfterALostChange(t *testing.T) {
 			w.run(inside, backup...)
 			w.destroy(inside.Nodes...)
 			w.restart(outside)
+			w.eventually("a change that knows nothing of the loss", func() bool {
+				return outside.Ask(w.ctx, nil, "placement", "set", "hr", "--host", "web", "--sites", outside.Name, "--recent", "2", "--kit", w.Kit) == nil
+			})
 			w.eventually("the retirement", func() bool { return outside.Ask(w.ctx, nil, "site", "retire", inside.Name) == nil })
 			w.contains(string(harness.Exits(t, 12, outside, nil, backup...).Stderr), "fence")
 			w.place("lab", "--host", "lab", "--sites", outside.Name)
+			w.place("all", "--host", "*", "--sites", outside.Name)
 			w.contains(string(harness.Exits(t, 12, outside, nil, backup...).Stderr), "fence")
 
 			change(w, outside)

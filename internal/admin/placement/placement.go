@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
@@ -64,12 +65,22 @@ func (s *Service) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty, 
 	return &rpc.Empty{}, s.assign(ctx, members.Removal(req.Name))
 }
 
+// levelPatience is how long a change waits for the other members' records. It is made without them too.
+const levelPatience = 3 * time.Second
+
+// assign records with a change what it has heard of. By that a site can tell a host that a fence which it remembers has been lost and replaced.
 func (s *Service) assign(ctx context.Context, change settings.Assignment) error {
+	var others []string
+	var records bool
 	s.Group.Look(func(r kv.Reader) {
-		if formats.BetweenSites(r) >= 7 { // No later change then lacks its own Heard.
-			change.Heard = members.HeardRules(r)
-		}
+		others = slices.DeleteFunc(s.members(r), func(site string) bool { return site == s.Catalog.Site })
+		records = formats.BetweenSites(r) >= 7
 	})
+	if records {
+		answered := s.Gossip.Confirm(ctx, others, levelPatience)
+		change.Level = !slices.ContainsFunc(others, func(site string) bool { return !answered[site] })
+		s.Group.Look(func(r kv.Reader) { change.Heard = members.RulePositions(r) })
+	}
 	return s.Gossip.Assign(ctx, change)
 }
 

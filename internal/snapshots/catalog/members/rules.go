@@ -8,7 +8,6 @@ import (
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -108,23 +107,22 @@ func RulePositions(r kv.Reader) record.Vector {
 	return positions
 }
 
-// HeardRules returns the Heard of a change to a rule that is made now. It is never empty.
-// With it, RulePositions go on covering the changes that this one replaces.
-func HeardRules(r kv.Reader) record.Vector {
-	heard, own := RulePositions(r), ledger.Now(r).Log
-	heard[own] = ledger.HeadOf(r, own).Seq
-	return heard
+// Fencing returns the names of the rules that give a host its fence.
+func Fencing(r kv.Reader, host string) (names []string) {
+	rules := Rules(r)
+	counting := Placement{rules: rules}.Of(host).Rules
+	for _, rule := range rules {
+		if len(rule.Only) > 0 && slices.Contains(counting, rule.Name) {
+			names = append(names, rule.Name)
+		}
+	}
+	return slices.Compact(names)
 }
 
-// ChangedSince reports whether one of the named rules has a change that is later than some RulePositions, or was made apart from them, and that
-// every member has acknowledged. Each member's earlier changes have then arrived, so those of the positions that have not are lost.
-func (mesh Mesh) ChangedSince(r kv.Reader, names []string, positions record.Vector) bool {
-	agreement := mesh.Agreement(r)
-	return slices.ContainsFunc(names, func(name string) bool {
-		return slices.ContainsFunc(settings.VersionsOf(r, PlacementTopic, name).All(), func(c settings.Change) bool {
-			unaware := slices.DeleteFunc(agreement.Lacking(c.At), func(site string) bool { return site == mesh.Site })
-			// Release 0.6 recorded no Heard, so the positions may be of a change that replaced this one.
-			return len(c.Heard) > 0 && positions[c.At.Log] < c.At.Seq && len(unaware) == 0
-		})
+// ChangedSince reports whether a rule has a change that some RulePositions do not cover, and that was made in the knowledge of all that
+// the members had. Those of the positions that this site lacks were then lost before that change.
+func ChangedSince(r kv.Reader, name string, positions record.Vector) bool {
+	return slices.ContainsFunc(settings.VersionsOf(r, PlacementTopic, name).All(), func(c settings.Change) bool {
+		return c.Level && positions[c.At.Log] < c.At.Seq
 	})
 }

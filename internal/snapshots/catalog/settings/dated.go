@@ -63,7 +63,7 @@ func (a Assignment) earlierKey(value []byte) string {
 
 // versionOf returns the version that an assignment makes, and the changes to earlierTopic that go with it.
 func versionOf(r kv.Reader, a Assignment) (v version, added []Setting, dropped []string) {
-	v = version{Value: a.Value, Label: a.Label, Date: a.Date, Causal: a.Causal, CausalOnly: a.CausalOnly, Heard: a.Heard}
+	v = version{Value: a.Value, Label: a.Label, Date: a.Date, Causal: a.Causal, CausalOnly: a.CausalOnly, Heard: a.Heard, Level: a.Level}
 	if a.Date == 0 {
 		return v, nil, nil
 	}

@@ -43,6 +43,8 @@ type Assignment struct {
 	Causal, CausalOnly bool `cbor:",omitzero" format:"6"`
 	// Heard stays with the version. It covers the changes to other settings that its author knew, and that bear on this one.
 	Heard record.Vector `cbor:",omitzero" format:"6"`
+	// Level says that its site had just got all the records of every member, so that no member had a change that it lacked.
+	Level bool `cbor:",omitzero" format:"7"`
 }
 
 type version struct {
@@ -53,6 +55,7 @@ type version struct {
 	Earlier            []dated       `cbor:",omitzero" format:"5"`
 	Causal, CausalOnly bool          `cbor:",omitzero" format:"6"`
 	Heard              record.Vector `cbor:",omitzero" format:"6"`
+	Level              bool          `cbor:",omitzero" format:"7"`
 }
 
 // Versions are the changes to a setting of which none has replaced another.
