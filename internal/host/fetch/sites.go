@@ -66,6 +66,9 @@ func (s *Sites) inTurn(ctx context.Context, names []chunk.Name) ([][]byte, error
 	})
 	if err == nil && !answered && len(names) > 0 {
 		err = own[0].err
+		if slices.ContainsFunc(own, outcome.away) {
+			err = awayError{err}
+		}
 	}
 	return data, err
 }

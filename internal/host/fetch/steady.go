@@ -26,7 +26,7 @@ func (s *Sites) Steady(lifetime context.Context, root chunk.Name) chunk.Source {
 	return sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 		for {
 			data, err := s.Get(ctx, names)
-			if err == nil || !s.anyAway() {
+			if !errors.As(err, new(awayError)) {
 				waiting.Store(false)
 				return data, err
 			}
@@ -53,14 +53,13 @@ func (s *Sites) revive(lifetime context.Context, root chunk.Name, pause time.Dur
 	}
 }
 
-// anyAway reports whether a site was given up that may come back with the snapshot.
-func (s *Sites) anyAway() bool {
-	for i := range s.sources {
-		if err := s.last(i).err; errors.Is(err, client.ErrUnreachable) || rpc.CodeOf(err) == rpc.DisksAway {
-			return true
-		}
-	}
-	return false
+// awayError is a read's failure at which a site was away that may come back with the snapshot. That may have returned by now.
+type awayError struct{ error }
+
+func (e awayError) Unwrap() error { return e.error }
+
+func (o outcome) away() bool {
+	return errors.Is(o.err, client.ErrUnreachable) || rpc.CodeOf(o.err) == rpc.DisksAway
 }
 
 // A site drops no pack that is condemned while a pin lasts, so a long reader replaces its pin after pinLife.
