@@ -34,4 +34,4 @@ The catalog's tallies do not know hosts, so this count reads snapshots. It stops
 
 ## What it cannot see
 
-A disk that is not mounted, and a node that has been down since the answering node started, have reported no folders. A site of release 0.6 sends no flag, so only `site lost` asks it.
+A disk or node that the answering node has not seen since it started [counts as unknown](bugs/wipe-check-passes-while-a-site-restarts.md) for the site's checks. A drain goes by the folders that are known, so that a node with a dead disk can still leave. A site of release 0.6 sends no flag, so only `site lost` asks it.

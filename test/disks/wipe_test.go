@@ -65,6 +65,19 @@ func TestNoCheckLetsAFolderFromBeforeARebuildBeWiped(t *testing.T) {
 	refusesWipe(t, other, "the only copy of 1 snapshot")
 	keepsNode(t, m, site.Nodes[3], site.Nodes[3].Disks[0]+".old")
 
+	t.Log("Disks that are away at a start may have anything.")
+	moveAll := func(from, to string) {
+		harness.Kill(site.Nodes...)
+		for _, n := range site.Nodes {
+			harness.Check(t, os.Rename(n.Disks[0]+from, n.Disks[0]+to))
+		}
+		startAll(t, site)
+	}
+	moveAll(".old", ".away")
+	refusesWipe(t, other, "has not seen disk")
+	moveAll(".away", ".old")
+	refusesWipe(t, other, "the only copy of 1 snapshot")
+
 	for _, n := range site.Nodes {
 		folder, _, found := strings.Cut(diskStatus(t, site, n.Disks[0]+".old").Problem, " holds shards from an earlier life")
 		if !found {

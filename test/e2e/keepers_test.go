@@ -107,3 +107,20 @@ func TestRenamedAndEncryptedSourcesAreFlaggedAfterABackupAtABranch(t *testing.T)
 		return keeper.Ask(w.ctx, &listed, "snapshots") == nil && slices.Contains(listed, struct{ Rewritten bool }{true})
 	})
 }
+
+func TestOldMachinesHandOverToTheNewOnesWhileTheOtherKeeperIsGone(t *testing.T) {
+	w := start(t, 3, 3)
+	keeper, gone, branch := w.Sites[0], w.Sites[1], w.Sites[2]
+	w.place("default", "--sites", names(keeper, gone))
+	w.destroy(gone.Nodes...)
+	id := w.backup(keeper)
+	w.awaitStatus(branch, "word of the backup", func(s *api.SiteStatus) bool { return s.Snapshots.Elsewhere == 1 })
+	kill(keeper.Nodes...)
+	old, _ := w.replace(keeper, 0)
+	w.launch(keeper)
+	w.launch(old)
+	w.eventually("the new machines to have the snapshot", func() bool {
+		var listed []struct{ ID string }
+		return keeper.Ask(w.ctx, &listed, "snapshots") == nil && len(listed) == 1 && listed[0].ID == id
+	})
+}

@@ -91,10 +91,10 @@ func (g *Gossip) serveListed(ctx context.Context, ids *[]record.ID) (*[]record.I
 	})
 }
 
-// askSuccessors asks the site's new machines about the snapshots that no other site will fetch from these.
+// askSuccessors asks the site's new machines about the snapshots that perhaps no other site will fetch from these.
 func (g *Gossip) askSuccessors(ctx context.Context, inContact Counted) (successors catalog.Successors) {
 	var ids []record.ID
-	g.config.Group.Look(func(r kv.Reader) { ids = g.config.Catalog.Log.KeptOnlyHere(r, inContact) })
+	g.config.Group.Look(func(r kv.Reader) { ids = g.config.Catalog.Log.KeptHere(r, inContact) })
 	for batch := range slices.Chunk(ids, askedAtOnce) {
 		asking, cancel := context.WithTimeout(ctx, time.Minute)
 		listed, err := Ask(asking, g, g.config.Catalog.Site, listedMethod, &batch)

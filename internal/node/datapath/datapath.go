@@ -116,7 +116,7 @@ func Open(cfg Config) (*Parts, error) {
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
 		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained, Readable: chunks.Health.Readable,
 		Unsealed: func(r kv.Reader) int { return len(journal.Unsealed(r)) }, Settle: chunks.Copies.SettleForRead,
-		Uncatalogued: func() bool { return chunks.Copies.Roster.View().AnyUncatalogued() },
+		Uncatalogued: func() bool { return chunks.Copies.Roster.View().MayHaveUncatalogued() },
 	})
 	p.Upgrade = upgrade.Service{Group: group, Catalog: cat, Log: log}
 	if cfg.CanRefetch != nil {

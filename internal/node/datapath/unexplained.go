@@ -32,11 +32,15 @@ func (p *Parts) Unexplained(ctx context.Context) string {
 // there is nothing. Each check on which an operator may wipe or stop a site goes by it.
 func (p *Parts) OnlyOnDisks(ctx context.Context) string {
 	health := p.Repair.Health(ctx)
-	found, ahead := p.old.gather(ctx), statecopy.DescribeAhead(p.old.Roster.View().Nodes)
+	nodes := p.old.Roster.View()
+	found, ahead, unsearched := p.old.gather(ctx), statecopy.DescribeAhead(nodes.Nodes), nodes.Unsearched()
+	if unsearched != "" {
+		unsearched = fmt.Sprintf("site %s has not seen %s since it started, so it can't tell what is there", p.mesh.Site, unsearched)
+	}
 	if ahead != "" {
 		ahead = "at site " + p.mesh.Site + ", " + ahead
 	}
-	return cmp.Or(p.unexplained(health), p.describe(found), ahead, found.Unknown)
+	return cmp.Or(p.unexplained(health), p.describe(found), ahead, found.Unknown, unsearched)
 }
 
 func (p *Parts) stranded(ctx context.Context) []api.Brief { return p.old.gather(ctx).Snapshots }

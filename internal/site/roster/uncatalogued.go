@@ -17,7 +17,22 @@ func (n *Node) Uncatalogued() []string {
 	return paths
 }
 
-// AnyUncatalogued reports whether some node has such a path.
-func (v *View) AnyUncatalogued() bool {
-	return slices.ContainsFunc(v.Nodes, func(n *Node) bool { return len(n.Uncatalogued()) > 0 })
+// Unsearched names a node or disk of which this node can't tell whether it has such paths, or returns "".
+func (v *View) Unsearched() string {
+	for _, n := range v.Nodes {
+		if n.Report.Booted == 0 {
+			return n.Name
+		}
+		for _, d := range n.Report.Disks {
+			if d.Unsearched {
+				return "disk " + d.Path + " of " + n.Name
+			}
+		}
+	}
+	return ""
+}
+
+// MayHaveUncatalogued reports whether some node has such a path, or is Unsearched.
+func (v *View) MayHaveUncatalogued() bool {
+	return v.Unsearched() != "" || slices.ContainsFunc(v.Nodes, func(n *Node) bool { return len(n.Uncatalogued()) > 0 })
 }

@@ -83,6 +83,8 @@ type disk struct {
 	legacy        legacyFiles
 	// earlier has, by lineage, the folders of the site's other lineages.
 	earlier atomic.Pointer[map[uint64]string]
+	// searched says that this process has looked for those.
+	searched atomic.Bool
 	// limit is how much of flash the shards may take. It is zero for any other disk, and without a flash tier.
 	limit atomic.Int64
 

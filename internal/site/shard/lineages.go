@@ -33,7 +33,10 @@ func firstFolder(folders map[uint64]string) string {
 	return slices.Min(slices.Collect(maps.Values(folders)))
 }
 
-func (d *disk) noteEarlier() { d.earlier.Store(new(otherLineages(d.fs, d.fs.PathDir(d.dir), d.dir))) }
+func (d *disk) noteEarlier() {
+	d.earlier.Store(new(otherLineages(d.fs, d.fs.PathDir(d.dir), d.dir)))
+	d.searched.Store(true)
+}
 
 // StateDirIn returns where the folder of a lineage has its copies of the site's state.
 func StateDirIn(files vfs.FS, folder string) string { return files.PathJoin(folder, stateDir) }

@@ -21,6 +21,8 @@ type DiskStatus struct {
 	KeepsCopy bool `cbor:",omitzero" json:"-"`
 	// Earlier has, by lineage, the folders with shards from the site's other lineages.
 	Earlier map[uint64]string `cbor:",omitempty" json:"-"`
+	// Unsearched says that the node has not seen the disk since it started, and so knows nothing of such folders.
+	Unsearched bool `cbor:",omitzero" json:"-"`
 }
 
 // Drained reports whether the disk is being removed, and holds nothing that may be needed.
@@ -46,6 +48,7 @@ func (reg *Registry) describe() (status []DiskStatus) {
 		if problem == "" && refuses {
 			problem = fmt.Sprintf("the copy of the site's catalog cannot be written: %v", last.err)
 		}
+		unsearched := !d.searched.Load() // This comes first, so that earlier is no older.
 		earlier := *d.earlier.Load()
 		if others := firstFolder(earlier); problem == "" && others != "" {
 			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used; "+
@@ -54,7 +57,7 @@ func (reg *Registry) describe() (status []DiskStatus) {
 		}
 		status = append(status, DiskStatus{
 			Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load(),
-			RefusesCopy: refuses, KeepsCopy: state == Draining && !d.released.Load(), Earlier: earlier,
+			RefusesCopy: refuses, KeepsCopy: state == Draining && !d.released.Load(), Earlier: earlier, Unsearched: unsearched,
 		})
 	}
 	return status

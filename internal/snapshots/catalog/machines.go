@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -11,7 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 )
 
-// Successors is what a site's new machines have told its superseded ones: which of KeptOnlyHere they list. It is nil if they have not answered.
+// Successors is what a site's new machines have told its superseded ones: which of KeptHere they list. It is nil if they have not answered.
 type Successors map[record.ID]bool
 
 // uncopied yields the snapshots that these machines list, and no other site in contact. A silent site may have been destroyed.
@@ -26,15 +25,15 @@ func (lg *Log) uncopied(r kv.Reader, inContact Counted) iter.Seq[Entry] {
 	}
 }
 
-// KeptOnlyHere returns the uncopied snapshots of superseded machines that no other site will ever fetch, since the rules give their hosts
-// no other keeper. The catalog can't tell the new machines' copy from the old ones', so those must be asked.
-func (lg *Log) KeptOnlyHere(r kv.Reader, inContact Counted) (ids []record.ID) {
+// KeptHere returns the uncopied snapshots of superseded machines that the rules have this site keep, so that perhaps no other
+// site fetches them. The catalog can't tell the new machines' copy from the old ones', so those must be asked.
+func (lg *Log) KeptHere(r kv.Reader, inContact Counted) (ids []record.ID) {
 	if !ledger.Superseded(r) || !Ruled(r) {
 		return nil
 	}
 	placed := readShares(r, true)
 	for e := range lg.uncopied(r, inContact) {
-		if slices.Equal(placed.of(e.Snapshot.Host).Keepers, []string{lg.Site}) {
+		if placed.keeps(lg.Site, e.Snapshot.Host) {
 			ids = append(ids, e.ID)
 		}
 	}
@@ -46,9 +45,12 @@ func (lg *Log) Leftovers(r kv.Reader, inContact Counted, successors Successors) 
 	if !ledger.Superseded(r) {
 		return nil
 	}
+	placed := readShares(r, Ruled(r))
 	onlyHere := func(yield func(record.ID) bool) {
 		for e := range lg.uncopied(r, inContact) {
-			if !successors[e.ID] && !yield(e.ID) {
+			// Where there is another keeper, the machines wait for its copy too.
+			handedOver := successors[e.ID] && len(placed.of(e.Snapshot.Host).Keepers) == 1
+			if !handedOver && !yield(e.ID) {
 				return
 			}
 		}
