@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -65,7 +66,8 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	var saved struct{ ID string }
 	w.check(a.Ask(w.ctx, &saved, "backup", "--host", "db", "--stdin-from-command", "--", "sh", "-c", dump))
 	w.run(a, "forget", saved.ID)
-	w.awaitAll(b)
+	w.eventually("the forget to reach the other site", func() bool { return !slices.Contains(w.listed(b), saved.ID) })
+	w.verify(b)
 	kill(old.Nodes...)
 	w.awaitAll(a)
 	w.heal(a)

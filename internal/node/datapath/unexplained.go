@@ -10,7 +10,9 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/statecopy"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -32,8 +34,14 @@ func (p *Parts) Unexplained(ctx context.Context) string {
 // there is nothing. Each check on which an operator may wipe or stop a site goes by it.
 func (p *Parts) OnlyOnDisks(ctx context.Context) string {
 	health := p.Repair.Health(ctx)
-	nodes := p.old.Roster.View()
-	found, ahead, unsearched := p.old.gather(ctx), statecopy.DescribeAhead(nodes.Nodes), nodes.Unsearched()
+	view := p.old.Roster.View()
+	nodes := view.Nodes
+	p.Store.Group.Look(func(r kv.Reader) {
+		if ledger.Superseded(r) { // Old machines can't remove a node, and one that is down hands nothing over.
+			nodes = view.Where(func(n *roster.Node) bool { return n.Up })
+		}
+	})
+	found, ahead, unsearched := p.old.gather(ctx), statecopy.DescribeAhead(view.Nodes), roster.Unsearched(nodes)
 	if unsearched != "" {
 		unsearched = fmt.Sprintf("site %s has not seen %s since it started, so it can't tell what is there", p.mesh.Site, unsearched)
 	}

@@ -17,9 +17,9 @@ func (n *Node) Uncatalogued() []string {
 	return paths
 }
 
-// Unsearched names a node or disk of which this node can't tell whether it has such paths, or returns "".
-func (v *View) Unsearched() string {
-	for _, n := range v.Nodes {
+// Unsearched names one of some nodes, or a disk of theirs, of which this node can't tell whether it has such paths, or returns "".
+func Unsearched(nodes []*Node) string {
+	for _, n := range nodes {
 		if n.Report.Booted == 0 {
 			return n.Name
 		}
@@ -34,5 +34,5 @@ func (v *View) Unsearched() string {
 
 // MayHaveUncatalogued reports whether some node has such a path, or is Unsearched.
 func (v *View) MayHaveUncatalogued() bool {
-	return v.Unsearched() != "" || slices.ContainsFunc(v.Nodes, func(n *Node) bool { return len(n.Uncatalogued()) > 0 })
+	return Unsearched(v.Nodes) != "" || slices.ContainsFunc(v.Nodes, func(n *Node) bool { return len(n.Uncatalogued()) > 0 })
 }
