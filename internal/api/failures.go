@@ -55,6 +55,8 @@ type FailureRequest struct {
 	// Took is how long the backup ran, and Saved the snapshot that it made although it failed.
 	Took  time.Duration `cbor:"Took?,omitzero" format:"6"`
 	Saved record.ID     `cbor:"Saved?,omitzero" format:"6"`
+	// Ago is how long it has been since the failure, which no site could be told at once.
+	Ago time.Duration `cbor:"Ago?,omitzero" format:"7"`
 }
 
 // MaxFailureMessage is the most bytes of a message that a site keeps.

@@ -70,14 +70,45 @@ func (a *app) runAgent(ctx context.Context, hooks string) error {
 	becomeSmall()
 	var renewing sync.WaitGroup
 	defer renewing.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	renewing.Go(func() { a.keepRenewing(ctx) })
+	renewing.Go(func() {
+		for wait.Sleep(ctx, profileEvery) {
+			if _, err := a.afresh().profileFor(dir); errors.Is(err, errOtherHost) {
+				stop(err)
+			}
+		}
+	})
+	command := []string{self, agentRunName, "--profile=" + a.profilePath, "--site=" + a.siteName, "--hooks=" + hooks, "--state=" + dir}
 	agent.Run(ctx, agent.Config{
-		Profile: func() (*config.Profile, error) { return a.afresh().profile() }, Site: a.siteName, Dir: dir, Version: version.Current().Version,
-		Backup: agent.InProcess([]string{self, agentRunName, "--profile=" + a.profilePath, "--site=" + a.siteName, "--hooks=" + hooks}, dir, a.stderr),
+		Profile: func() (*config.Profile, error) { return a.afresh().profileFor(dir) },
+		Site:    a.siteName, Dir: dir, Version: version.Current().Version,
+		Backup: agent.InProcess(command, dir, a.stderr),
 		Ready:  func() { _ = a.result(map[string]string{"ready": id.Name}, "the agent of %s is ready", id.Name) },
 		Printf: a.messages.Printf,
 	})
+	if err := context.Cause(ctx); errors.Is(err, errOtherHost) {
+		return err
+	}
 	return nil
+}
+
+// profileEvery is how often an agent makes sure that its profile is still that of its host.
+const profileEvery = 10 * time.Second
+
+var errOtherHost = errors.New("the profile is now that of another host, so the agent must start again")
+
+// profileFor returns the profile, if it is of the host whose agent has its state in dir.
+func (a *app) profileFor(dir string) (*config.Profile, error) {
+	profile, err := a.profile()
+	if err != nil {
+		return nil, err
+	}
+	if own, err := agentDir(profile); err == nil && own != dir {
+		return nil, errOtherHost
+	}
+	return profile, nil
 }
 
 // becomeSmall suits a process that waits, and whose work is in others.

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/cli/jobs"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/agent"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -28,14 +30,22 @@ import (
 const agentRunName = "agent-run"
 
 func agentRunCommand(a *app) *cobra.Command {
-	var hooks string
+	var hooks, state string
 	cmd := &cobra.Command{
 		Use: agentRunName, Short: "Make one run of a central job, for the agent, which starts this itself", Args: cobra.NoArgs, Hidden: true,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			in, out := a.stdin, a.stdout
 			a.stdin, a.stdout, a.purpose.Command = strings.NewReader(""), io.Discard, "backup"
 			var counts atomic.Pointer[backup.Counts]
+			job := new(backupJob)
 			return agent.Serve(cmd.Context(), in, out, agent.Work{
+				CheckHost: func() (err error) {
+					if state != "" { // An agent of release 0.6 does not say.
+						_, err = a.profileFor(state)
+					}
+					return err
+				},
+				Saved: func() record.ID { return *cmp.Or(job.committed.Load(), new(record.ID)) },
 				Progress: func() (p api.RunProgress, steps uint64) {
 					if c := counts.Load(); c != nil {
 						p = api.RunProgress{Files: c.Files.Load(), Bytes: max(c.Bytes.Load(), c.Read.Load()), Sent: c.Sent.Load()}
@@ -44,7 +54,7 @@ func agentRunCommand(a *app) *cobra.Command {
 					return p, steps
 				},
 				Backup: func(ctx context.Context, central *api.CentralJob, patience time.Duration) agent.Outcome {
-					job := &backupJob{began: time.Now()}
+					job.began = time.Now()
 					job.progress = &counts
 					return a.runCentral(ctx, job, central, hooks, patience)
 				},
@@ -52,13 +62,13 @@ func agentRunCommand(a *app) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&hooks, "hooks", defaultHooks, "the `folder` of the programs that jobs may name")
+	cmd.Flags().StringVar(&state, "state", "", "the agent's `folder`, whose name tells its host")
 	return cmd
 }
 
 // runCentral runs a central job as a config file's is run.
 func (a *app) runCentral(ctx context.Context, job *backupJob, central *api.CentralJob, hooks string, patience time.Duration) agent.Outcome {
-	job.transcript = jobs.NewTranscript()
-	defer job.transcript.Close()
+	job.transcript = new(jobs.Transcript)
 	err := job.follow(central, hooks)
 	if err != nil {
 		err = jobs.WithCause(api.CauseConfig, err)
@@ -77,7 +87,10 @@ func (a *app) runCentral(ctx context.Context, job *backupJob, central *api.Centr
 	}
 	cause := causeOf(ctx, &job.backupFlags, err)
 	again := cause == api.CauseInterrupted || cause == api.CauseRefused || cause == api.CauseOther
-	return agent.Outcome{State: api.RunFailed, Snapshot: job.saved, Message: err.Error(), Again: again && job.saved.IsZero() && rpc.CodeOf(err) != rpc.Invalid}
+	return agent.Outcome{
+		State: api.RunFailed, Snapshot: job.saved, Message: err.Error(), Untold: job.untold != nil, Failure: job.untold,
+		Again: again && job.saved.IsZero() && rpc.CodeOf(err) != rpc.Invalid,
+	}
 }
 
 // withInterruption adds to the error of a run that has saved nothing why it was interrupted. A hook knows only of a signal.

@@ -34,7 +34,7 @@ func causeOf(ctx context.Context, flags *backupFlags, err error) api.Cause {
 		return api.CauseInterrupted
 	case isCaused:
 		return cause
-	case failover.IsOutside(err):
+	case failover.IsOutside(err), errors.Is(err, backup.ErrRunAgain):
 		return api.CauseRefused
 	case errors.Is(err, client.ErrUnreachable):
 		return api.CauseOther
@@ -155,7 +155,8 @@ func (j *backupJob) promptIdentity() (job record.Job) {
 func (a *app) reportFailure(ctx context.Context, job *backupJob, failure error) {
 	flags := &job.backupFlags
 	_, gaveUpEarly := errors.AsType[failover.FinalError](failure)
-	if flags.dryRun || !flags.date.time.IsZero() || errors.Is(failure, client.ErrUnreachable) && !gaveUpEarly && !failover.IsOutside(failure) {
+	inVain := errors.Is(failure, client.ErrUnreachable) && !gaveUpEarly && !failover.IsOutside(failure)
+	if flags.dryRun || !flags.date.time.IsZero() || inVain {
 		return
 	}
 	host, err := a.backupHost(flags)
@@ -177,5 +178,7 @@ func (a *app) reportFailure(ctx context.Context, job *backupJob, failure error) 
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportPatience)
 	defer cancel()
-	_ = failover.ReportFailure(ctx, a.loaded, sites, req) // Otherwise the dataset shows as late.
+	if failover.ReportFailure(ctx, a.loaded, sites, req) != nil {
+		job.untold = req // An agent tells of it later. Otherwise the dataset shows as late.
+	}
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/cli/jobs"
 	"github.com/meshvault/meshvault/internal/format/record"
 )
@@ -19,6 +21,10 @@ type backupJob struct {
 	// began is when its run did, if that is known. saved is its snapshot, once there is one.
 	began time.Time
 	saved record.ID
+	// committed is saved, for other goroutines.
+	committed atomic.Pointer[record.ID]
+	// untold is its failure, if no site has taken that.
+	untold *api.FailureRequest
 }
 
 // loadJobs returns the jobs of a config file that are to run.
@@ -63,6 +69,7 @@ func (a *app) runOf(job *backupJob) jobs.Run {
 			job.started, job.began = started, cmp.Or(job.began, started, time.Now())
 			if saved, err = a.saveJob(ctx, job); err == nil && saved.Snapshot != nil {
 				job.saved, id = saved.Snapshot.ID, saved.Snapshot.ID.String()
+				job.committed.Store(&saved.Snapshot.ID)
 			}
 			return id, err
 		},

@@ -102,7 +102,7 @@ func BenchmarkAgents(b *testing.B) {
 			agents.Go(func() {
 				hostagent.Run(ctx, hostagent.Config{
 					Profile: func() (*config.Profile, error) { return profile, nil }, Dir: own, Version: "bench", Ready: func() {},
-					Backup: func(context.Context, api.AgentJob, func(api.RunProgress)) hostagent.Outcome {
+					Backup: func(context.Context, api.AgentJob, hostagent.Progress) hostagent.Outcome {
 						runs.Add(1)
 						return hostagent.Outcome{State: api.RunSaved}
 					},

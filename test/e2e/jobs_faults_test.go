@@ -179,3 +179,34 @@ func TestRunsComeInPages(t *testing.T) {
 		t.Errorf("there are %d runs, %d of them different, and %d failed", len(all), len(seen), len(failed))
 	}
 }
+
+func TestAnAgentEndsWhenItsProfileIsAnotherHosts(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	host := w.enrolAgent(site, "web")
+	w.run(site, "job", "set", "files", "--host", "web", "--path", w.source)
+	host.await("is set", 1)
+	w.check(os.Rename(w.grant("host", "add", "db"), host.path("host.profile")))
+	w.run(site, "job", "run", "files", "--host", "web")
+	host.await("the agent must start again", 1)
+	if err := host.Wait(); err == nil || len(w.listed(site)) > 0 {
+		t.Errorf("the agent ended with %v, and the site lists %v", err, w.listed(site))
+	}
+}
+
+func TestARunIsListedOnceAndItsHooksAreHeard(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	host := w.enrolAgent(site, "web")
+	host.hook("stop", "echo 'stopping the shop, which takes a moment' >/dev/stderr")
+	host.hook("start", "until [ -e end ]; do sleep 0.1; done; echo 'no start' >/dev/stderr; exit 1")
+	w.run(site, "job", "set", "files", "--host", "web", "--path", w.source, "--before", "stop", "--after", "start", "--every", "1h")
+	w.eventually("one running run with its snapshot", func() bool {
+		listed, runs := w.listed(site), w.runs(site)
+		return len(listed) == 1 && len(runs) == 1 && runs[0].State == "running" && runs[0].Snapshot == listed[0]
+	})
+	w.check(os.WriteFile(host.path("end"), nil, 0o600))
+	w.eventually("the failure to be listed", func() bool { return len(w.runs(site, "--failed")) == 1 })
+	w.contains(w.runs(site, "--failed")[0].Message, "no start")
+	w.contains(host.read("log"), "stopping the shop", "no start")
+}

@@ -26,6 +26,8 @@ const (
 	maxBegun = 64
 	// maxAsks bounds the requests to run a job that wait at once.
 	maxAsks = 20000
+	// heldBackPoll is how soon an agent that has no room for its asks is to poll again.
+	heldBackPoll = 2 * time.Second
 	// failuresPerHour bounds what one host adds to the history through one node.
 	failuresPerHour = 128
 )
@@ -170,6 +172,23 @@ func (b *board) handOut(p *parked, asks []api.Ask) {
 	for _, a := range asks {
 		p.runs = append(slices.Clip(p.runs), api.AgentRun{Job: a.Job, State: api.RunRunning, Age: time.Until(p.polled), Queued: []record.Key{a.Key}})
 	}
+}
+
+// holdBack begins the life of asks anew, for a host whose agent remembers too many to take them now.
+// It remembers one for twice that life, so no node has an ask left when the agent forgets it.
+func (b *board) holdBack(name string, p *parked, held []ask) {
+	var queued []api.Ask
+	keys := map[record.Key]bool{}
+	for _, a := range held {
+		keys[a.Key], queued = true, append(queued, a.Ask)
+	}
+	b.with(name, func(h *host) {
+		h.asks = slices.DeleteFunc(h.asks, func(a ask) bool { return keys[a.Key] })
+		for _, a := range held {
+			h.asks = append(h.asks, ask{Ask: a.Ask, revision: a.revision, at: time.Now()})
+		}
+	})
+	b.handOut(p, queued)
 }
 
 // hold returns how long idle agents are to wait. It grows with their number, so that their cost does not.

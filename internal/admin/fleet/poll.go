@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/admin/jobs"
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -35,7 +36,7 @@ func (s *Service) poll(ctx context.Context, req *api.PollRequest) (*api.PollResp
 	defer func() { unpark(ctx.Err() != nil) }()
 	over := time.NewTimer(min(req.Hold, api.LongestPoll))
 	defer over.Stop()
-	for last := req.Hold <= 0; ; {
+	for last, holding := req.Hold <= 0, false; ; {
 		if refusal := s.refusal.Load(); refusal != nil {
 			return nil, *refusal
 		}
@@ -44,7 +45,17 @@ func (s *Service) poll(ctx context.Context, req *api.PollRequest) (*api.PollResp
 		if replaced || req.Leaving {
 			return &api.PollResponse{}, nil
 		}
-		resp := &api.PollResponse{Asks: asksFor(book, name, req, asks)}
+		due := asksFor(book, name, req, asks)
+		room := min(len(due), api.MaxAsks-len(req.Asks))
+		resp := &api.PollResponse{}
+		for _, a := range due[:room] {
+			resp.Asks = append(resp.Asks, a.Ask)
+		}
+		if held := due[room:]; len(held) > 0 && !holding {
+			holding = true
+			s.board.holdBack(name, p, held)
+			over.Reset(min(req.Hold, heldBackPoll))
+		}
 		if resp.Changed, resp.Dropped = book.News(name, s.counted(book, level, name, req.Jobs)); last || len(resp.Changed)+len(resp.Dropped)+len(resp.Asks) > 0 {
 			s.board.handOut(p, resp.Asks)
 			return resp, s.complete(ctx, book, req, resp)
@@ -96,14 +107,18 @@ func (s *Service) complete(ctx context.Context, book *jobs.Book, req *api.PollRe
 }
 
 // asksFor holds back an ask until the change that its operator made before it has come too.
-func asksFor(book *jobs.Book, name string, req *api.PollRequest, waiting []ask) (asks []api.Ask) {
+func asksFor(book *jobs.Book, name string, req *api.PollRequest, waiting []ask) (due []ask) {
+	seen := map[record.Key]bool{}
+	for _, key := range req.Asks {
+		seen[key] = true
+	}
 	for _, a := range waiting {
-		if time.Since(a.at) <= api.AskLife && (a.hosts == nil || a.hosts.Match(name)) && book.Revision(a.Job) >= a.revision &&
-			!slices.Contains(req.Asks, a.Key) && !slices.Contains(asks, a.Ask) && len(req.Asks)+len(asks) < api.MaxAsks && book.Job(name, a.Job) != nil {
-			asks = append(asks, a.Ask)
+		live := time.Since(a.at) <= api.AskLife && (a.hosts == nil || a.hosts.Match(name))
+		if live && !seen[a.Key] && book.Revision(a.Job) >= a.revision && book.Job(name, a.Job) != nil {
+			seen[a.Key], due = true, append(due, a)
 		}
 	}
-	return asks
+	return due
 }
 
 // checkPoll bounds what a node keeps of a poll.

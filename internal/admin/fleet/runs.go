@@ -53,12 +53,13 @@ func (s *Service) Runs(ctx context.Context, req *api.RunsRequest) (*api.RunsResp
 		}
 	}
 	matches := q.matcher()
-	resp.Runs = slices.DeleteFunc(joinEnded(saved, heard.Failed), func(run api.Run) bool { return !matches(run.Host) })
+	told := heard.Failed
 	for _, seen := range heard.latest() {
 		if matches(seen.Host) {
-			resp.Runs = append(resp.Runs, seen.runs(now, asked)...)
+			told = append(told, seen.runs(now, asked)...)
 		}
 	}
+	resp.Runs = slices.DeleteFunc(joinSaved(saved, told), func(run api.Run) bool { return !matches(run.Host) })
 	slices.SortFunc(resp.Runs, func(a, b api.Run) int {
 		return cmp.Or(strings.Compare(a.Host, b.Host), a.Compare(b))
 	})
@@ -171,13 +172,13 @@ func (s *Service) standing(r kv.Reader, q *inquiry, now time.Time, told []api.Ru
 	return runs
 }
 
-// joinEnded lists a run that failed after it had saved its snapshot once, as failed.
-func joinEnded(saved, failed []api.Run) []api.Run {
-	spoilt := map[[2]string]bool{}
-	for _, run := range failed {
-		spoilt[[2]string{run.Host, string(run.Snapshot[:])}] = true
+// joinSaved lists a run that has saved its snapshot only once, if it has then failed or its hook after still runs.
+func joinSaved(saved, told []api.Run) []api.Run {
+	known := map[[2]string]bool{}
+	for _, run := range told {
+		known[[2]string{run.Host, string(run.Snapshot[:])}] = true
 	}
-	return append(slices.DeleteFunc(saved, func(run api.Run) bool { return spoilt[[2]string{run.Host, string(run.Snapshot[:])}] }), failed...)
+	return append(slices.DeleteFunc(saved, func(run api.Run) bool { return known[[2]string{run.Host, string(run.Snapshot[:])}] }), told...)
 }
 
 // Hosts serves api.ListHosts.

@@ -85,7 +85,7 @@ func (r Run) Do(ctx context.Context) error {
 	}
 	id, err := r.prepareAndSave(ctx)
 	unsaved := err != nil
-	afterwards := r.Transcript.quote(r.Output, r.runAfter(ctx, id))
+	afterwards := r.Transcript.quote(r.runAfter(ctx, id))
 	if afterwards != nil {
 		afterwards = fmt.Errorf("the command after failed: %w", afterwards)
 	}
@@ -114,14 +114,14 @@ func (r Run) prepareAndSave(ctx context.Context) (id string, err error) {
 	if len(r.Before) > 0 {
 		started = time.Now()
 		if err = context.Cause(ctx); err == nil {
-			err = r.Transcript.quote(r.Output, script.RunToEnd(ctx, r.hookCommand(r.Before, "", r.Output)))
+			err = r.Transcript.quote(script.RunToEnd(ctx, r.hookCommand(r.Before, "", r.Output)))
 		}
 		if err != nil {
 			return "", WithCause(api.CauseBefore, fmt.Errorf("nothing was saved, because the command before failed: %w", err))
 		}
 	}
 	id, err = r.Save(ctx, started)
-	return id, r.Transcript.quote(r.Output, err)
+	return id, r.Transcript.quote(err)
 }
 
 // runAfter sees to it that the command after does not die of a pipe whose reader has left.
@@ -131,7 +131,7 @@ func (r Run) runAfter(ctx context.Context, snapshot string) error {
 	}
 	r.AwaitSettled(ctx)
 	out, done := script.Unbreakable(r.Output)
-	defer done()
+	defer done(successPatience)
 	limit, cancel := context.WithoutCancel(ctx), func() {}
 	if r.AfterLimit > 0 {
 		limit, cancel = context.WithTimeout(limit, r.AfterLimit)
@@ -149,6 +149,9 @@ func (r Run) hookCommand(command Hook, snapshot string, out io.Writer) *exec.Cmd
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Dir, _ = filepath.Split(r.File)
 	cmd.Env = append(os.Environ(), "MESHVAULT_JOB="+r.Name, "MESHVAULT_SNAPSHOT="+snapshot)
-	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = out, r.Transcript.Or(out), script.Grace
+	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = out, out, script.Grace
+	if r.Transcript != nil {
+		cmd.Stderr = r.Transcript.Or(r.Output)
+	}
 	return cmd
 }

@@ -37,11 +37,16 @@ type Config struct {
 	Dir     string
 	Version string
 	// Backup makes one run. It returns soon after ctx has ended.
-	Backup func(ctx context.Context, job api.AgentJob, progress func(api.RunProgress)) Outcome
+	Backup func(ctx context.Context, job api.AgentJob, progress Progress) Outcome
+	// Tell tells a site of a failure that was so long ago. It is nil, except in tests.
+	Tell func(ctx context.Context, req api.FailureRequest, ago time.Duration) error
 	// Ready is called once, when a site has answered or none has for a while.
 	Ready  func()
 	Printf func(format string, args ...any)
 }
+
+// Progress hears how far a run has come, and of its snapshot once there is one.
+type Progress func(p api.RunProgress, saved record.ID)
 
 // Outcome is how a run has ended.
 type Outcome struct {
@@ -50,16 +55,17 @@ type Outcome struct {
 	Message  string
 	// Again says that nothing on the host is to blame for a failure, so that the job is still due.
 	Again bool
-	// Untold says that the run could not itself tell a site of its failure.
-	Untold bool
+	// Untold says that the run could not itself tell a site of its failure. Failure, unless nil, is what it would have told.
+	Untold  bool
+	Failure *api.FailureRequest `json:",omitzero"`
 }
 
 type agent struct {
 	Config
 	link link
-	// reconsider wakes the loop that starts runs, and tell the one that polls.
-	reconsider, tell chan struct{}
-	running          sync.WaitGroup
+	// reconsider wakes the loop that starts runs, tell the one that polls, and failed the one that tells of failures.
+	reconsider, tell, failed chan struct{}
+	running                  sync.WaitGroup
 
 	mu    sync.Mutex
 	state *state
@@ -84,13 +90,17 @@ type retry struct {
 func Run(ctx context.Context, c Config) {
 	a := &agent{
 		Config: c, state: loadState(c.Dir, c.Printf), reconsider: make(chan struct{}, 1), tell: make(chan struct{}, 1),
-		asked: map[string][]record.Key{}, retries: map[string]retry{},
+		asked: map[string][]record.Key{}, retries: map[string]retry{}, failed: make(chan struct{}, 1),
+	}
+	if a.Tell == nil {
+		a.Tell = a.tellSite
 	}
 	a.link.instance = record.NewKey()
 	defer a.link.close()
 	greeted := make(chan struct{})
 	var polling sync.WaitGroup
 	polling.Go(func() { a.keepInTouch(ctx, sync.OnceFunc(func() { close(greeted) })) })
+	polling.Go(func() { a.keepTelling(ctx) })
 	// A job may have been paused or changed while the agent was away.
 	if wait.Nap(ctx, greetingPatience, greeted) {
 		a.Ready()
@@ -100,6 +110,9 @@ func Run(ctx context.Context, c Config) {
 	}
 	a.running.Wait()
 	polling.Wait()
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWords)
+	defer cancel()
+	a.tellFailures(last)
 	a.sayGoodbye(ctx)
 }
 
@@ -140,14 +153,14 @@ func (r *run) stale() bool {
 
 func (a *agent) do(ctx context.Context, order api.AgentJob, r *run, began time.Time) {
 	a.Printf("job %s starts", order.Name)
-	outcome := a.Backup(ctx, order, func(p api.RunProgress) {
+	outcome := a.Backup(ctx, order, func(p api.RunProgress, saved record.ID) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		r.Progress = p
+		if r.Snapshot != saved {
+			wait.Wake(a.tell)
+		}
+		r.Progress, r.Snapshot = p, saved
 	})
-	if outcome.Untold {
-		a.reportFailure(ctx, order.Name, api.CauseOther, outcome.Message)
-	}
 	if outcome.State == api.RunFailed {
 		a.Printf("job %s failed: %s", order.Name, outcome.Message)
 	} else {
@@ -158,6 +171,9 @@ func (a *agent) do(ctx context.Context, order api.AgentJob, r *run, began time.T
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r.State, r.Snapshot, r.Message, r.ended = outcome.State, outcome.Snapshot, a.fitToTell(outcome.Message), time.Now()
+	if outcome.Untold {
+		a.keepFailure(order.Name, outcome)
+	}
 	job := a.state.Jobs[order.Name]
 	if job == nil {
 		return
@@ -186,7 +202,10 @@ func (a *agent) describe() *api.PollRequest {
 	for _, job := range a.state.Jobs {
 		req.Jobs = append(req.Jobs, job.held())
 	}
-	for _, r := range slices.Backward(a.runs) {
+	// A poll has room for only so many, and one that is running matters most.
+	running := slices.DeleteFunc(slices.Clone(a.runs), func(r *run) bool { return !r.ended.IsZero() })
+	ended := slices.DeleteFunc(slices.Clone(a.runs), func(r *run) bool { return r.ended.IsZero() })
+	for _, r := range slices.Backward(append(ended, running...)) {
 		told := r.AgentRun
 		if told.Age = time.Since(r.started); r.ended.IsZero() {
 			told.Queued, req.Hold = slices.Clone(a.asked[r.Job]), progressEvery
@@ -201,12 +220,15 @@ func (a *agent) describe() *api.PollRequest {
 }
 
 // take acts on a site's answer.
-func (a *agent) take(ctx context.Context, resp *api.PollResponse) {
+func (a *agent) take(resp *api.PollResponse) {
 	defer wait.Wake(a.reconsider)
 	a.link.hold = min(max(resp.Hold, api.ShortestPoll), api.LongestPoll)
 	for name, refusal := range a.takeJobs(resp) {
 		a.Printf("job %s is refused: %v", name, refusal)
-		a.reportFailure(ctx, name, api.CauseConfig, "the agent refuses the job's new version, and keeps any earlier one: "+refusal.Error())
+		message := api.FailureMessage("the agent refuses the job's new version, and keeps any earlier one: " + refusal.Error())
+		a.mu.Lock()
+		a.keepFailure(name, Outcome{Failure: &api.FailureRequest{Cause: api.CauseConfig, Message: message}})
+		a.mu.Unlock()
 	}
 }
 
@@ -245,6 +267,7 @@ func (a *agent) takeJobs(resp *api.PollResponse) (refused map[string]error) {
 
 // retrySoon brings forward the runs that the sites have spoilt, now that one answers again.
 func (a *agent) retrySoon() {
+	wait.Wake(a.failed)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for name, r := range a.retries {

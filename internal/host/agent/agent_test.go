@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -11,7 +12,7 @@ import (
 )
 
 func idleAgent(t *testing.T, dir string) *agent {
-	save := func(context.Context, api.AgentJob, func(api.RunProgress)) Outcome {
+	save := func(context.Context, api.AgentJob, Progress) Outcome {
 		return Outcome{State: api.RunSaved}
 	}
 	return &agent{
@@ -50,4 +51,42 @@ func TestTheAgentRemembersARemoval(t *testing.T) {
 	if a.takeJobs(&api.PollResponse{Changed: []api.AgentJob{sent(t, 4, nil)}}); !slices.Equal(revisions(), []uint64{4}) {
 		t.Errorf("once the job is set again it tells of %v", revisions())
 	}
+}
+
+func TestAFailureIsKeptUntilASiteHasTakenIt(t *testing.T) {
+	dir := t.TempDir()
+	a := idleAgent(t, dir)
+	a.Backup = func(context.Context, api.AgentJob, Progress) Outcome {
+		return Outcome{State: api.RunFailed, Untold: true, Failure: &api.FailureRequest{Cause: api.CauseAfter}}
+	}
+	a.Tell = func(context.Context, api.FailureRequest, time.Duration) error { return errSilent }
+	if a.do(t.Context(), sent(t, 1, nil), new(run), time.Now()); a.tellFailures(t.Context()) {
+		t.Error("no failure is left")
+	}
+
+	a = idleAgent(t, dir)
+	var told []api.Cause
+	a.Tell = func(_ context.Context, req api.FailureRequest, _ time.Duration) error {
+		told = append(told, req.Cause)
+		return nil
+	}
+	a.tellFailures(t.Context())
+	if a.tellFailures(t.Context()); !slices.Equal(told, []api.Cause{api.CauseAfter}) {
+		t.Errorf("after a restart it tells of %v", told)
+	}
+}
+
+func TestAFolderThatHangsHoldsTheAgentUpOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thawed, last := make(chan struct{}), ""
+		w := &stateWriter{write: func(text []byte) { <-thawed; last = string(text) }}
+		began := time.Now()
+		if w.put([]byte("1")) || w.put([]byte("2")) || w.put([]byte("3")) || time.Since(began) != folderPatience {
+			t.Errorf("three writes took %v", time.Since(began))
+		}
+		close(thawed)
+		if synctest.Wait(); last != "3" || !w.put([]byte("4")) {
+			t.Errorf("the file has %q", last)
+		}
+	})
 }

@@ -137,7 +137,7 @@ func (a *agent) findNode(ctx context.Context) (stay time.Duration, err error) {
 	site.SetLive(first.Nodes)
 	failover.RememberNodes(profile, site)
 	failover.RememberSites(profile, first.Sites)
-	if a.take(ctx, first.PollResponse); first.site != nodes[0].site {
+	if a.take(first.PollResponse); first.site != nodes[0].site {
 		return awayStay, nil
 	}
 	return homeStay, nil
@@ -207,7 +207,7 @@ func (a *agent) pollUntil(ctx context.Context, until time.Time) error {
 		req := a.describe()
 		req.Hold = jittered(req.Hold)
 		if resp, err := a.poll(ctx, req); err == nil {
-			a.take(ctx, resp)
+			a.take(resp)
 		} else if !errors.Is(err, errNews) {
 			return err
 		}
@@ -269,18 +269,4 @@ func (a *agent) fitToTell(message string) redact.Text {
 		return api.FencedMessage
 	}
 	return api.FailureMessage(message)
-}
-
-// reportFailure tells a site of a failure that no run can tell of. If that fails too, the dataset shows as late.
-func (a *agent) reportFailure(ctx context.Context, job string, cause api.Cause, message string) {
-	profile, err := a.Profile()
-	if err != nil {
-		return
-	}
-	sites, _ := profile.Choose(a.Site)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWords)
-	defer cancel()
-	_ = failover.ReportFailure(ctx, profile, sites, &api.FailureRequest{
-		Host: profile.Credentials.Identity().Name, Dataset: job, Job: record.CentralJob(job), Cause: cause, Message: api.FailureMessage(message),
-	})
 }

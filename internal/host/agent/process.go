@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/filelock"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/script"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -44,12 +45,13 @@ type order struct {
 
 type note struct {
 	Progress api.RunProgress
+	Saved    record.ID `json:",omitzero"`
 	Outcome  *Outcome
 }
 
 // InProcess returns a Config.Backup that starts a command which calls Serve. dir is the Config.Dir.
-func InProcess(command []string, dir string, stderr io.Writer) func(context.Context, api.AgentJob, func(api.RunProgress)) Outcome {
-	return func(ctx context.Context, job api.AgentJob, progress func(api.RunProgress)) Outcome {
+func InProcess(command []string, dir string, stderr io.Writer) func(context.Context, api.AgentJob, Progress) Outcome {
+	return func(ctx context.Context, job api.AgentJob, progress Progress) Outcome {
 		cmd := exec.Command(command[0], command[1:]...)
 		cmd.Stderr, cmd.WaitDelay = stderr, time.Second
 		script.Detach(cmd) // At a terminal its hooks could not be stopped.
@@ -61,7 +63,7 @@ func InProcess(command []string, dir string, stderr io.Writer) func(context.Cont
 	}
 }
 
-func follow(ctx context.Context, cmd *exec.Cmd, o order, progress func(api.RunProgress)) (outcome *Outcome, _ error) {
+func follow(ctx context.Context, cmd *exec.Cmd, o order, progress Progress) (outcome *Outcome, _ error) {
 	in, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err
@@ -85,7 +87,7 @@ func follow(ctx context.Context, cmd *exec.Cmd, o order, progress func(api.RunPr
 	}()
 	for notes, n := json.NewDecoder(out), new(note); outcome == nil && notes.Decode(n) == nil; outcome = n.Outcome {
 		wait.Wake(heard)
-		progress(n.Progress)
+		progress(n.Progress, n.Saved)
 	}
 	close(heard)
 	ended := make(chan error, 1)
@@ -126,6 +128,10 @@ type Work struct {
 	Backup func(ctx context.Context, job *api.CentralJob, patience time.Duration) Outcome
 	// Progress also returns a number that changes whenever the backup gets further.
 	Progress func() (_ api.RunProgress, steps uint64)
+	// Saved, unless nil, returns the snapshot once there is one.
+	Saved func() record.ID
+	// CheckHost, unless nil, refuses a profile of another host than the agent's.
+	CheckHost func() error
 }
 
 // patienceFor returns how long a run may make no progress. Twice that is less than a day, so a run that hangs costs no second night.
@@ -144,6 +150,11 @@ func Serve(ctx context.Context, in io.Reader, out io.Writer, work Work) error {
 	job, err := Parse(o.Job)
 	if err != nil {
 		return err
+	}
+	if work.CheckHost != nil {
+		if err := work.CheckHost(); err != nil {
+			return json.NewEncoder(out).Encode(note{Outcome: new(unfinished("%v", err))})
+		}
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -170,6 +181,9 @@ func Serve(ctx context.Context, in io.Reader, out io.Writer, work Work) error {
 			n.Outcome = &outcome
 		case <-tick:
 		}
+		if work.Saved != nil {
+			n.Saved = work.Saved()
+		}
 		var steps uint64
 		switch n.Progress, steps = work.Progress(); {
 		case n.Outcome != nil:
@@ -191,11 +205,20 @@ func unfinished(format string, args ...any) Outcome {
 	return Outcome{State: api.RunFailed, Message: fmt.Sprintf(format, args...), Again: true, Untold: true}
 }
 
-// lockJob goes on without the lock if its file can't be made, as on a full disk.
+// lockJob goes on without the lock if its file can't be made, as on a disk that is full or hangs.
 func lockJob(ctx context.Context, dir, name string) (unlock func()) {
-	_ = os.MkdirAll(dir, 0o700)
-	lock, err := os.OpenFile(filepath.Join(dir, name), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
+	opened := make(chan *os.File, 1)
+	go func() {
+		_ = os.MkdirAll(dir, 0o700)
+		file, _ := os.OpenFile(filepath.Join(dir, name), os.O_CREATE|os.O_RDWR, 0o600)
+		opened <- file
+	}()
+	var lock *os.File
+	select {
+	case lock = <-opened:
+	case <-time.After(folderPatience):
+	}
+	if lock == nil {
 		return func() {}
 	}
 	for errors.Is(filelock.Try(lock), filelock.ErrLocked) && ctx.Err() == nil {

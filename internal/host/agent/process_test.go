@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 func TestOnlyARunWithoutProgressIsStopped(t *testing.T) {
@@ -60,7 +61,7 @@ func TestAProcessThatSendsNoNotesIsKilled(t *testing.T) {
 	}
 	lookEvery = time.Millisecond
 	defer func() { lookEvery = time.Second }()
-	outcome := InProcess([]string{sleep, "3600"}, t.TempDir(), io.Discard)(t.Context(), api.AgentJob{}, func(api.RunProgress) {})
+	outcome := InProcess([]string{sleep, "3600"}, t.TempDir(), io.Discard)(t.Context(), api.AgentJob{}, func(api.RunProgress, record.ID) {})
 	if outcome.State != api.RunFailed || !strings.Contains(outcome.Message, errNoNotes.Error()) {
 		t.Errorf("the run ended as %+v", outcome)
 	}

@@ -36,7 +36,10 @@ type state struct {
 	Dropped []api.AgentJob
 	// Asks were taken lately, and may still be waiting at some node.
 	Asks []takenAsk
+	// Untold are the failures that no site has taken, the oldest first.
+	Untold []untold
 
+	file   *stateWriter
 	path   string
 	printf func(format string, args ...any)
 }
@@ -109,6 +112,7 @@ func lock(path string) (*os.File, error) {
 
 func loadState(dir string, printf func(string, ...any)) *state {
 	s := &state{path: filepath.Join(dir, stateFile), printf: printf}
+	s.file = &stateWriter{write: s.write}
 	text, err := os.ReadFile(s.path)
 	if err == nil {
 		err = json.Unmarshal(text, s)
@@ -128,14 +132,21 @@ func loadState(dir string, printf func(string, ...any)) *state {
 	return s
 }
 
-// save only warns of a failure: a host whose disk is full needs its backups all the more.
+// save only warns of a failure: a host whose disk is full or hangs needs its backups all the more.
 func (s *state) save() {
 	text, err := json.Marshal(s)
-	if err == nil {
-		err = config.WriteFile(s.path, text)
-	}
 	if err != nil {
-		s.printf("warning: the agent's state was not saved, so a restart may repeat a run: %v", err)
+		s.printf(notSaved, err)
+	} else if !s.file.put(text) {
+		s.printf(notSaved, "its folder does not answer")
+	}
+}
+
+const notSaved = "warning: the agent's state was not saved, so a restart may repeat a run: %v"
+
+func (s *state) write(text []byte) {
+	if err := config.WriteFile(s.path, text); err != nil {
+		s.printf(notSaved, err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,7 +36,7 @@ func TestTheScriptAfterOutlivesTheReaderOfItsOutput(t *testing.T) {
 		if err, line := script.Run(), <-heard; err != nil || (line == "begun") == leavesFirst {
 			t.Errorf("the reader leaves first: %v, and hears %q; the script ends with %v", leavesFirst, line, err)
 		}
-		done()
+		done(time.Second)
 		_ = socket.Close()
 	}
 }

@@ -128,28 +128,28 @@ func SoftenQuit(out io.Writer) (stop func()) {
 
 // Unbreakable returns a pipe that leads to out, and takes writes even when out no longer does. A process of its own
 // does the copying, because a service that a script starts may keep the pipe after this program has ended.
-func Unbreakable(out io.Writer) (_ io.Writer, done func()) {
+func Unbreakable(out io.Writer) (_ io.Writer, done func(patience time.Duration)) {
 	r, w, err := os.Pipe()
 	if err != nil {
-		return out, func() {} // The script must run all the same.
+		return out, func(time.Duration) {} // The script must run all the same.
 	}
 	defer r.Close()
 	relay := exec.Command("/bin/sh", "-c", "trap '' HUP INT QUIT TERM; command -p cat; command -p cat >/dev/null")
 	relay.Stdin, relay.Stdout, relay.Dir = r, out, "/"
 	if relay.Start() != nil {
 		_ = w.Close()
-		return out, func() {}
+		return out, func(time.Duration) {}
 	}
 	ended := make(chan struct{})
 	go func() {
 		_ = relay.Wait() // Only output is at stake.
 		close(ended)
 	}()
-	return w, func() {
+	return w, func(patience time.Duration) {
 		_ = w.Close()
 		select {
 		case <-ended:
-		case <-time.After(time.Second):
+		case <-time.After(patience):
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os/exec"
 	"syscall"
+	"time"
 )
 
 // RunToEnd runs a command, and waits for it even if ctx ends. Ctrl-C reaches all that it has started.
@@ -41,4 +42,6 @@ func Start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {
 func SoftenQuit(io.Writer) (stop func()) { return func() {} }
 
 // Unbreakable returns out, since no program dies here of writing to a closed pipe.
-func Unbreakable(out io.Writer) (_ io.Writer, done func()) { return out, func() {} }
+func Unbreakable(out io.Writer) (_ io.Writer, done func(patience time.Duration)) {
+	return out, func(time.Duration) {}
+}

@@ -42,7 +42,8 @@ func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Re
 		if err := cmp.Or(trust.CheckName(req.Host), trust.CheckName(cmp.Or(req.Dataset, req.Host))); err != nil {
 			return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 		}
-		report, key := &Report{FailureRequest: *req, Time: clock.Now().UTC()}, ""
+		report, key := &Report{FailureRequest: *req, Time: clock.Now().Add(-max(0, req.Ago)).UTC()}, ""
+		report.Ago = 0
 		report.Cause, report.Message = known(req.Cause), api.FailureMessage(string(req.Message))
 		group.Look(func(r kv.Reader) {
 			if catalog.Fenced(r, req.Host) {
@@ -60,13 +61,28 @@ func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Re
 			if formats.BetweenSites(r) < 5 {
 				report.Config = ""
 			}
-			key, err = b.keyFor(r, report)
+			if req.Ago <= 0 || !b.savedSince(r, req, report.Time) {
+				key, err = b.keyFor(r, report)
+			}
 		})
 		if key == "" { // A flood does not reach the Raft log either.
 			return &rpc.Empty{}, err
 		}
 		return b.add().Propose(ctx, group, report)
 	})
+}
+
+// savedSince reports whether the job of a failure that is told late has a later snapshot. The failure is then only history.
+func (b Book) savedSince(r kv.Reader, req *api.FailureRequest, failed time.Time) bool {
+	for e := range b.Catalog.Snapshots.Dataset(r, req.Host, req.Dataset) {
+		if e.ID == req.Saved || !e.Snapshot.Time.After(failed) {
+			return false
+		}
+		if e.Snapshot.Job() == req.Job {
+			return true
+		}
+	}
+	return false
 }
 
 // ProposeTidy has the site Tidy those hosts.
