@@ -41,6 +41,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [after-at-a-terminal](after-at-a-terminal.md) | A session and a terminal for the `after` script |
 | [clones](clones.md) | Telling a host from its clones |
 | [latest-of-many](latest-of-many.md) | What `latest` means among several hosts or datasets |
+| [three-answers](three-answers.md) | One selection of snapshots, which may answer that it can't tell |
 | [deleted-sources](deleted-sources.md) | Telling a deleted source from another job's |
 | [restore-from-all-sites](restore-from-all-sites.md) | A restore across the WAN reads from all sites |
 | [restore-reuse](restore-reuse.md) | A restore fetches a chunk once |
@@ -62,6 +63,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [spindle-time](spindle-time.md) | Where a spindle's time goes in a rebuild |
 | [third-parity](third-parity.md) | Two nodes down: a third parity shard, local codes, or another site |
 | [state-on-disks](state-on-disks.md) | Why nodes copy the site's state to their disks, and what that costs |
+| [settling-by-pack](settling-by-pack.md) | Confirming a write only when each of its packs could come back from the disks |
 | [patches](patches.md) | Storing a delta without a chain, and keeping its bases alive |
 | [inherited-damage](inherited-damage.md) | Keeping rot out of the next snapshot without reading the store |
 | [rot](rot.md) | A commit checks only the old data that no other site has |
@@ -72,6 +74,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [cold-start-model](cold-start-model.md) | Every short history against the cold start, and the loss that it found |
 | [grey-failures](grey-failures.md) | One rule for nodes that half work |
 | [admission](admission.md) | Letting 3,000 hosts in at once |
+| [slow-callers](slow-callers.md) | Why a slow or frozen host holds nothing that others wait for |
 | [receipts](receipts.md) | Checking a commit's receipts in bounded memory |
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
 | [steady-collection](steady-collection.md) | A stored queue, a mark in disk order, and garbage against copying |
@@ -90,6 +93,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [inherited-writes](inherited-writes.md) | Syncing what a killed process has left |
 | [confirm-what-is-recorded](confirm-what-is-recorded.md) | `disk add` waits for its move, and deletes have a reserve |
 | [late-requests](late-requests.md) | A request says what it had seen |
+| [held-up-writes](held-up-writes.md) | Telling an S3 write that the network has held up from a new one |
 | [lost-disk](lost-disk.md) | Claims that name the nodes on which they do not rely |
 | [hot-bases](hot-bases.md) | Storing hot chunks whole once, and what a night of them costs the spindles |
 | [moving-shards](moving-shards.md) | A move copies its shard, and lost packs are left unread |
@@ -122,6 +126,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [rebuilding-site](rebuilding-site.md) | A site that has lost its history |
 | [lineage](lineage.md) | Which machines are the site, and whether it is new |
 | [counting-on-copies](counting-on-copies.md) | When a site counts on another's copy |
+| [safe-to-wipe](safe-to-wipe.md) | One answer to whether a node or site has an only copy |
 | [forked-logs](forked-logs.md) | A catalog log for each leader |
 | [cross-site-expiry](cross-site-expiry.md) | Freeing a snapshot with no timer |
 | [retention](retention.md) | Retention under wrong clocks |
@@ -158,6 +163,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [central-jobs](central-jobs.md) | Polls without heartbeats, revisions against sites that are behind, and where runs are kept |
 | [age-limits](age-limits.md) | Age limits and retired hosts, as an expiry with no successor |
 | [scopes](scopes.md) | A scope in the certificate, and the token for revoked hosts |
+| [declared-calls](declared-calls.md) | A call is closed until it says what it changes and who may make it |
 | [fleet-search](fleet-search.md) | The same finder, run at the nodes |
 | [evidence](evidence.md) | Nights that were met, logs of refusals and expiries, and holds on hosts |
 | **Buckets** | |
