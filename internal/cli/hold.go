@@ -59,6 +59,8 @@ If some can't be had, the others are held, and the exit code is 1.
 	cmd.MarkFlagsMutuallyExclusive("list", "host")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		switch {
+		case cmd.Flags().Changed("reason") && pick.reason == "":
+			return errEmpty("reason")
 		case len(pick.reason) > api.MaxReason || !utf8.ValidString(pick.reason):
 			return fmt.Errorf("a reason is text of up to %d bytes", api.MaxReason)
 		case (future || list) && len(args) > 0, future && pick.hostName == "":

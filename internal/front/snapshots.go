@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // One reply lists pageSize snapshots, or as many as have pageBytes of paths and tags.
@@ -25,8 +26,15 @@ func (f *front) describeUnder(r kv.Reader, e catalog.Entry, share members.Share)
 	return api.SnapshotInfo{
 		ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites, Held: e.Held, LockedUntil: e.LockedUntil, Head: e.Head,
 		Sibling: len(f.Catalog.Snapshots.Siblings(r, &e)) > 0, Elsewhere: e.State == catalog.StateElsewhere, Only: share.Fence,
-		HeldFor: f.Catalog.Lives.HeldFor(r, &e),
 	}
+}
+
+// heldFor returns the reasons of a snapshot's holds, unless the caller may not read them in the audit log either.
+func (f *front) heldFor(ctx context.Context, r kv.Reader, e *catalog.Entry) []string {
+	if !e.Held || rpc.Caller(ctx).Role == trust.Host || rpc.Caller(ctx).Scoped() {
+		return nil
+	}
+	return f.Catalog.Lives.HeldFor(r, e)
 }
 
 // leaving returns a function that says whether the site is about to drop a copy, and is quick for the same dataset again.
@@ -101,7 +109,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 				continue
 			}
 			info := f.describeUnder(r, e, shareOf(e.Snapshot.Host))
-			info.Leaving = leaving(&e)
+			info.Leaving, info.HeldFor = leaving(&e), f.heldFor(ctx, r, &e)
 			if full := page.add(info); full {
 				page.Next = e.Cursor()
 				break

@@ -153,3 +153,16 @@ func TestForgetLeavesOutAHostThatIsOnHold(t *testing.T) {
 	w.says(a, "Put snapshot", "forget", "--host", "web*", "--yes")
 	w.run(a, "snapshots", held)
 }
+
+func TestAReasonIsNotEmptyAndNoHostReadsIt(t *testing.T) {
+	w, a, _ := start(t)
+	w.awaitFormat(a)
+	id, profile := w.backup(a), filepath.Join(t.TempDir(), "web.profile")
+	w.run(a, "host", "add", "web", "--out", profile)
+	w.run(a, "hold", id, "--reason", "fraud inquiry")
+	w.refused(a, "--reason is empty", "hold", "--remove", id, "--reason", "")
+	w.says(a, "fraud inquiry", "snapshots", "--json")
+	if list := w.run(a, "snapshots", "--json", "--profile", profile); !strings.Contains(list, id) || strings.Contains(list, "fraud") {
+		t.Errorf("the host reads %s", list)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 )
 
 // forgottenApart has site a, which is cut off, forget and release a snapshot that only it has.
@@ -68,7 +69,7 @@ func TestACallDoesNotGrowWithRepeatedHolds(t *testing.T) {
 	m := startLimited(t)
 	m.Heal()
 	m.a.Eventually("format 7", func() (on bool) {
-		m.a.View(func(r kv.Reader) { on = catalog.KeepsReasons(r) })
+		m.a.View(func(r kv.Reader) { on = formats.BetweenSites(r) >= 7 })
 		return on
 	})
 	for range 5 {

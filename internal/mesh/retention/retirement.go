@@ -16,7 +16,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -257,7 +256,7 @@ func (t *Retention) retirementOf(ctx context.Context, r kv.Reader, host string, 
 		last := rt.Last[e.Snapshot.Origin]
 		rt.Last[e.Snapshot.Origin] = lastSnapshot{max(last.Order, e.Snapshot.Order), later(last.Committed, committed(&e.Snapshot))}
 	}
-	if formats.BetweenSites(r) >= 7 {
+	if kv.Format(r) >= 7 { // A site that skips the field goes by the date, as before.
 		rt.Imports = new(catalog.Spanning(catalog.LivesOf(r, imports...)))
 	}
 	sites := enrolled.Sites

@@ -6,7 +6,6 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
@@ -15,7 +14,6 @@ import (
 func (lv *Lives) Hold(tx kv.Tx, ids ...record.ID) error { return lv.HoldFor(tx, "", ids...) }
 
 // HoldFor keeps snapshots from expiring until UnholdFor that reason, and undeletes them if need be.
-// While some site would not tell the reasons apart, the hold has none.
 func (lv *Lives) HoldFor(tx kv.Tx, reason string, ids ...record.ID) error {
 	if !KeepsReasons(tx) {
 		reason = ""
@@ -44,8 +42,9 @@ func (s *stored) holdsFor(r kv.Reader, reason string) (lives []record.Dot) {
 	return lives
 }
 
-// KeepsReasons reports whether a new hold's record has its reason.
-func KeepsReasons(r kv.Reader) bool { return kv.Format(r) >= 7 && formats.BetweenSites(r) >= 7 }
+// KeepsReasons reports whether a new hold's record has its reason. That does not wait for other sites:
+// one with release 0.6 stores the record as it came, and reads the reason once it is upgraded.
+func KeepsReasons(r kv.Reader) bool { return kv.Format(r) >= 7 }
 
 // Unhold is UnholdFor the holds that have no reason.
 func (lv *Lives) Unhold(tx kv.Tx, ids ...record.ID) error { return lv.UnholdFor(tx, "", ids...) }
