@@ -31,14 +31,18 @@ func IsCredential(text []byte) bool {
 }
 
 // QuotesCredential reports whether a text has a private key beside a certificate of any mesh.
-// They may be indented, commented out, or escaped as in JSON, TOML or XML.
+// They may have any prefix on each line, or be escaped as in JSON, TOML or XML.
 func QuotesCredential(text []byte) bool {
 	if !bytes.Contains(text, []byte("BEGIN "+keyBlock)) {
 		return false
 	}
 	for _, part := range bytes.Split(text, []byte("BEGIN "+certBlock))[1:] {
 		body, _, _ := bytes.Cut(part, []byte("END "+certBlock))
-		der, err := base64.RawStdEncoding.DecodeString(base64Of(body))
+		plain := unescape(body)
+		if bytes.Contains(decodeFullLines(plain), []byte(certificateFormat)) {
+			return true
+		}
+		der, err := base64.RawStdEncoding.DecodeString(notBase64.ReplaceAllString(plain, "")) // Its lines may have been wrapped anew.
 		if err != nil {
 			continue
 		}
@@ -55,9 +59,20 @@ var (
 	notBase64 = regexp.MustCompile(`[^A-Za-z0-9+/]+`)
 )
 
-// base64Of undoes the escapes in the body of a PEM block, and keeps only the digits of base64.
-func base64Of(body []byte) string {
-	plain := escape.ReplaceAllStringFunc(string(body), func(found string) string {
+// decodeFullLines decodes a PEM block but for its last line. It takes the end of each, since a prefix may look like base64.
+func decodeFullLines(body string) (der []byte) {
+	const lineLength = 64
+	for _, run := range notBase64.Split(body, -1) {
+		if len(run) >= lineLength {
+			der, _ = base64.StdEncoding.AppendDecode(der, []byte(run[len(run)-lineLength:])) // All of those are digits.
+		}
+	}
+	return der
+}
+
+// unescape undoes the escapes in the body of a PEM block.
+func unescape(body []byte) string {
+	return escape.ReplaceAllStringFunc(string(body), func(found string) string {
 		groups, base := escape.FindStringSubmatch(found), 16
 		if strings.HasPrefix(found, "&#") && groups[1] == "" {
 			base = 10
@@ -65,5 +80,4 @@ func base64Of(body []byte) string {
 		char, _ := strconv.ParseUint(groups[1]+groups[2], base, 8) // White space has no number, and is dropped as zero.
 		return string(rune(char))
 	})
-	return notBase64.ReplaceAllString(plain, "")
 }

@@ -5,7 +5,6 @@ import (
 	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 )
 
 // Stored is a job as Raft entries and records have it. Once all sites use format 7, its recipe is sealed, since that names files.
@@ -16,7 +15,7 @@ type Stored struct {
 
 // Seal returns a job as it is to be stored.
 func Seal(c *catalog.Catalog, r kv.Reader, job api.CentralJob) Stored {
-	if formats.BetweenSites(r) < 7 {
+	if !catalog.SealsSettings(r) {
 		return Stored{CentralJob: job}
 	}
 	sealed := c.Names.Seal(r, redact.Text(kv.Encode(job.Recipe))) // Every site needs it, whatever the fences.

@@ -85,6 +85,8 @@ func TestAFileThatQuotesACredentialMakesACentralJobPartial(t *testing.T) {
 		"dotnet": strings.NewReplacer("\n", `\\n`, "+", `\u002B`, "/", `\/`).Replace(pem),
 		"xml":    strings.NewReplacer("\n", "&#xA;", "+", "&#43;").Replace(pem),
 		"yaml":   "content: |\n    " + strings.ReplaceAll(pem, "\n", "\n    "),
+		"patch":  strings.ReplaceAll("\n"+pem, "\n", "\n+"),
+		"syslog": strings.ReplaceAll("\n"+pem, "\n", "\nJan 10 web cloud-init[1]: "),
 		"notes":  "To do:\n" + pem,
 	}
 	for name := range quotes {
@@ -98,10 +100,10 @@ func TestAFileThatQuotesACredentialMakesACentralJobPartial(t *testing.T) {
 	}
 	h.options.Central = true
 	for range 2 {
-		if r := h.save(); r.Omitted.Load() != 6 || r.Dropped.Load() != 0 || r.Gaps() != string(record.GapCredential) {
+		if r := h.save(); r.Omitted.Load() != 8 || r.Dropped.Load() != 0 || r.Gaps() != string(record.GapCredential) {
 			t.Errorf("the gaps are %q, after %v", r.Gaps(), h.events)
 		}
-		h.expectFiles("dotnet=old json=old notes=old passed= xml=old yaml=old")
+		h.expectFiles("dotnet=old json=old notes=old passed= patch=old syslog=old xml=old yaml=old")
 	}
 }
 

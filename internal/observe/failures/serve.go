@@ -48,7 +48,7 @@ func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Re
 		group.Look(func(r kv.Reader) {
 			if catalog.Fenced(r, req.Host) {
 				report.Message = api.FencedMessage
-			} else if formats.BetweenSites(r) >= 7 {
+			} else if catalog.SealsSettings(r) {
 				report.Message, report.Sealed = "", b.Catalog.Names.Seal(r, report.Message, req.Host)
 			}
 		})

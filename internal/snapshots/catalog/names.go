@@ -3,6 +3,7 @@ package catalog
 import (
 	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -19,6 +20,12 @@ func Fenced(r kv.Reader, host string) bool {
 		return members.AnyFence(r)
 	}
 	return members.Fenced(r, host)
+}
+
+// SealsSettings reports whether all sites can read sealed jobs and failures.
+// One that was just rebuilt knows that only from the others' records.
+func SealsSettings(r kv.Reader) bool {
+	return kv.Format(r) >= 7 && max(formats.BetweenSites(r), formats.Highest(r)) >= 7
 }
 
 // Seal returns a text about the files of some hosts as it may be stored. It returns nil if one of those is Fenced.
