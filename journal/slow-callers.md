@@ -46,6 +46,10 @@ Half-read bodies add no cycle. One in memory has its whole size already, and one
 
 In tests, `budget.InOrder` makes every call of a host or an operator panic if it breaks that order, and `Budget.Line` panics for a pool.
 
+## A wrong guess
+
+The old lines also kept the number of flows on a thin line small, which this design overlooked. See [what that broke](bugs/slow-restores-on-one-line-give-up.md), and the window that mends a part of it.
+
 ## S3
 
 An S3 request streams, and already kept only memory for which nobody waits. But 2,048 stalled requests used that up, and all others got 503.

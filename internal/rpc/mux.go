@@ -41,6 +41,7 @@ type Mux struct {
 	log   *slog.Logger
 	// serving counts the calls of hosts and operators that have had their turn.
 	serving atomic.Int64
+	windows windows
 	pages   *http.ServeMux
 	drain   *drain
 	// versionWarnings spaces out the log's lines about callers of another version.

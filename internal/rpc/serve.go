@@ -79,7 +79,7 @@ func (m *Mux) serveClient(ctx context.Context, r *route, s *session, t *ticket, 
 	}
 	memory.Release()
 	outcome.Sent = reply.size()
-	s.giveReply(reply, t, func() {
+	s.giveReply(ctx, reply, t, func() {
 		clear(reply)
 		sent.release()
 		*sent = Bulk{}

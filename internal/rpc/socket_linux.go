@@ -120,6 +120,14 @@ func hasBytes(c net.Conn) (has bool) {
 	return has
 }
 
+func flowOf(c net.Conn) (f flow, known bool) {
+	control(c, func(socket uintptr) {
+		info, ok := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO)
+		f, known = flow{acked: int64(info.Bytes_acked), blocked: info.Unacked == 0 && info.Notsent_bytes > 0}, ok
+	})
+	return f, known
+}
+
 // hasRoom reports whether a write would not wait.
 func hasRoom(c net.Conn) (has bool) {
 	control(c, func(socket uintptr) {

@@ -17,6 +17,7 @@ func lastReceived(net.Conn) time.Time                   { return time.Time{} }
 func awaitBytes(net.Conn) time.Time                     { return time.Time{} }
 func hungUp(net.Conn) bool                              { return false }
 func hasBytes(net.Conn) bool                            { return false }
+func flowOf(net.Conn) (flow, bool)                      { return flow{}, false }
 func hasRoom(net.Conn) bool                             { return false }
 func descriptorLimit() int                              { return math.MaxInt32 }
 func socketDelivery(uintptr) Delivery                   { return Delivery{} }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/budget"
@@ -141,12 +142,30 @@ func (s *session) slowDown() {
 }
 
 // giveReply sends a host or an operator its reply, and calls done as soon as it no longer needs the reply's memory.
-func (s *session) giveReply(reply message, t *ticket, done func()) {
-	s.setWorking(false)
-	d := &departure{session: s, ticket: t, size: reply.size(), pace: newPace()}
+func (s *session) giveReply(ctx context.Context, reply message, t *ticket, done func()) {
+	d := &departure{session: s, ticket: t, size: reply.size()}
 	if d.size <= callOverhead {
 		t.leave(0)
-	} else if !d.moveToPool() {
+		d.pooled = true
+	} else {
+		d.pooled = d.moveToPool()
+	}
+	if p := s.passageOf(t.caller, d.size); p != nil {
+		entered := s.mux.windows.tryEnter(p)
+		if !entered && d.pooled {
+			entered = s.mux.windows.enter(ctx, p)
+		}
+		if entered {
+			defer s.mux.windows.leave(p)
+		} else if file := s.mux.Spool.Create(t.caller, d.size); file != nil { // With no room to wait in, it leaves at once.
+			defer file.Close()
+			s.broken = s.giveLater(ctx, reply, file, p, func() { done(); t.leave(0) }) != nil
+			return
+		}
+	}
+
+	s.setWorking(false)
+	if d.pace = newPace(); !d.pooled {
 		s.conn.socket.divert(d.send)
 	}
 	err := s.conn.writeFrame(replyFrame, "", reply)
@@ -163,6 +182,34 @@ func (s *session) giveReply(reply message, t *ticket, done func()) {
 		})
 	}
 	s.broken = err != nil // Then the caller has gone.
+}
+
+// giveLater is giveReply for a reply that waits for its caller's window in a file.
+func (s *session) giveLater(ctx context.Context, reply message, file *spool.File, p *passage, done func()) (err error) {
+	for i := 0; i < len(reply) && err == nil; i++ {
+		_, err = file.Write(reply[i])
+	}
+	done()
+	if err != nil {
+		return err
+	}
+	header := frame{replyFrame, "", p.size}
+	if !header.fits() || !s.mux.windows.enter(ctx, p) {
+		return errFrame
+	}
+	defer s.mux.windows.leave(p)
+	s.setWorking(false)
+	if _, err := s.conn.Write(header.append(nil)); err != nil {
+		return err
+	}
+	return file.Each(func(piece []byte) error {
+		for record := range slices.Chunk(piece, recordBytes) { // A longer write takes a buffer.
+			if _, err := s.conn.Write(record); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // departure sends a reply for which the pool had no room. It works below TLS, which takes any write that times out for the end.
