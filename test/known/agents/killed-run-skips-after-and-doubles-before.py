@@ -18,14 +18,14 @@ with cluster(sites=1) as c:
     job_set(c, "db", "db-*", "--path", random_tree(c.work / "dumps", 2, 100), "--before", "dump", "--after", "tidy", "--every", "1h")
     until("the hook before runs", events.exists)
 
-    def is_hook(pid):
+    def is_hook(pid: str) -> bool:
         """Another program may have the number by now."""
         try:
             return bytes(host.hooks / "dump") in Path(f"/proc/{pid}/cmdline").read_bytes()
         except OSError:
             return False
 
-    def living():
+    def living() -> list[int]:
         return [int(pid) for pid in pids.read_text().split() if is_hook(pid)]
 
     try:

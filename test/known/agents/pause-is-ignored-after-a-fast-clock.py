@@ -28,7 +28,7 @@ with cluster(sites=2) as c:
     until("the agent is connected to s1", lambda: c.must(1, "host", "list")[0]["agent"])
     c.must(1, "job", "pause", "files")
 
-    def rests():
+    def rests() -> bool:
         before = host.said().count("files starts")
         time.sleep(10)
         return host.said().count("files starts") == before
