@@ -36,6 +36,15 @@ A first idea was to demand that the marks match the hash. But an exclusion can l
 
 `snapshots` leaves it out, because scripts pass that list to `forget`. With `--latest N`, a sure match is undecided too if newer undecided ones could push it out.
 
+## `--latest` beside snapshots that are not here
+
+| Option | Why not, or why |
+|---|---|
+| Count only what the site lists | `lock` and `forget` at a lagging site take an older snapshot |
+| Count all that it knows | Tried first. `lock` then keeps only a snapshot whose one site is destroyed |
+| Always take the newest of both | An ordinary backlog would lock an older snapshot for years |
+| Count all, and add the newest in reach if no lister of one of those answers | **Chosen** for commands that keep or read. Those that end something count all, and never add |
+
 ## What is left
 
 A central job's abridged snapshot from an agent of 0.6 is undecided for every path that it has. Nothing in it says which were sources.

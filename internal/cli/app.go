@@ -147,6 +147,11 @@ func (a *app) otherSites(asked []*client.Site) (others []*client.Site) {
 	if a.siteName != "" {
 		return nil
 	}
+	return a.restOfMesh(asked)
+}
+
+// restOfMesh is otherSites, even if the user has chosen a site.
+func (a *app) restOfMesh(asked []*client.Site) (others []*client.Site) {
 	var named config.Profile
 	for _, site := range asked {
 		for _, member := range site.Mesh() {

@@ -28,8 +28,6 @@ type picker struct {
 	onlyLooks bool
 	// coming has a selection take the snapshots that have yet to reach the site too.
 	coming bool
-	// ends says that the command ends snapshots or their holds, so that --before a date leaves out that day.
-	ends bool
 	// reason is that of a hold.
 	reason string
 }

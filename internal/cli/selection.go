@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
@@ -44,10 +45,16 @@ func (n *snapshotFilter) selection(ctx context.Context, coming bool) (found choo
 		how := n.readable(&others)
 		at, how.complete = site, complete
 		how.anywhere, how.coming = how.anywhere || coming, coming
+		if n.ends && n.last > 0 { // Otherwise an older snapshot would be ended in place of one that the site lacks.
+			how.anywhere, how.coming = true, true
+		}
 		if found, err = n.selectAt(ctx, site, req, how); err == nil && others.Stay {
 			return fmt.Errorf("%w; leave out --site to select those too", leftOut(site.Name, others))
 		} else if len(others.Sites) > 0 {
 			n.warn(leftOut(site.Name, others))
+		}
+		if err == nil && how.coming && !coming {
+			return n.refuseAbsent(site, found)
 		}
 		return err
 	})
@@ -60,7 +67,47 @@ func (n *snapshotFilter) selection(ctx context.Context, coming bool) (found choo
 // selectAt returns the snapshots at a site that match req and --latest.
 func (n *snapshotFilter) selectAt(ctx context.Context, site *client.Site, req api.LatestRequest, how listing) (choose.Selection, error) {
 	found, err := n.list(ctx, site, req, how)
-	return found.Newest(n.last), err
+	if err != nil || n.last == 0 || n.ends || n.offline != nil {
+		return found.Newest(n.last), err
+	}
+	found, passed := found.NewestInReach(n.last, n.outOfReach(ctx, site))
+	if len(passed) > 0 {
+		n.messages.Printf("warning: no site in reach has %s, such as %s, so --latest also takes the newest that are in reach, if any",
+			describeSelection(passed), passed[0].ID.Short())
+	}
+	return found, context.Cause(ctx)
+}
+
+// outOfReach returns the test for a snapshot that a site lacks, and whose listers are all silent or rebuilding. It asks each of those once.
+func (a *app) outOfReach(ctx context.Context, site *client.Site) func(api.SnapshotInfo) bool {
+	serves, others := map[string]bool{}, slices.Clone(site.Others)
+	others = append(others, a.restOfMesh(append(slices.Clone(others), site))...)
+	return func(info api.SnapshotInfo) bool {
+		if slices.Contains(info.Sites, site.Name) {
+			return false
+		}
+		return !slices.ContainsFunc(others, func(other *client.Site) bool {
+			if !slices.Contains(info.Sites, other.Name) {
+				return false
+			}
+			if _, asked := serves[other.Name]; !asked {
+				caveat, err := client.Call(ctx, other, api.Completeness, &api.CompletenessRequest{Placed: true})
+				serves[other.Name] = err == nil && caveat.Rebuilding == ""
+			}
+			return serves[other.Name]
+		})
+	}
+}
+
+// refuseAbsent fails if --latest has selected a snapshot that the site has yet to fetch, or that a site which the user has chosen does not keep.
+func (a *app) refuseAbsent(site *client.Site, found choose.Selection) error {
+	for _, info := range found.All() {
+		if !slices.Contains(info.Sites, site.Name) && (!info.Elsewhere || a.siteName != "") {
+			return fmt.Errorf("--latest means snapshot %s of %s/%s, which site %s lacks. Nothing has been done: name it by its ID, "+
+				"or use a --site that has it (%s)", info.ID.Short(), info.Snapshot.Host, info.Snapshot.Dataset, site.Name, strings.Join(info.Sites, ", "))
+		}
+	}
+	return nil
 }
 
 // describeSelection counts a selection's snapshots and hosts.

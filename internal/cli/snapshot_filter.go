@@ -22,6 +22,9 @@ import (
 type snapshotFilter struct {
 	// buckets includes the snapshots of buckets in a list.
 	buckets bool
+	// ends says that the command ends snapshots or their holds. Then --before a date leaves out that day,
+	// and --latest takes no snapshot in place of a newer one.
+	ends bool
 
 	*app
 	hostName, dataset, machine, before string

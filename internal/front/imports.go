@@ -1,17 +1,15 @@
 package front
 
 import (
-	"slices"
-
 	"github.com/meshvault/meshvault/internal/admin/jobs"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // joinCentralJob makes an import a snapshot of the central job that saves into its dataset, if it has that job's paths.
 // With other paths it stays a job of its own, since a policy would otherwise expire one folder's history for another's.
+// Only the job's own snapshots show all that a wildcard matches.
 func (f *front) joinCentralJob(req *api.CommitRequest) {
 	if req.Time.IsZero() || req.Job.Central() {
 		return
@@ -27,7 +25,7 @@ func (f *front) joinCentralJob(req *api.CommitRequest) {
 		if job == nil {
 			return
 		}
-		joins := set == record.SourceSetOf(job.Paths) || !imported.Abridged() && matchEachOther(job.Paths, req.Paths)
+		joins := set == record.SourceSetOf(job.Paths)
 		for e := range f.Catalog.Snapshots.Dataset(r, req.Host, req.Dataset) {
 			if joins {
 				break
@@ -39,19 +37,4 @@ func (f *front) joinCentralJob(req *api.CommitRequest) {
 			req.Job = central
 		}
 	})
-}
-
-// matchEachOther reports whether each pattern matches some path, and each path is matched.
-func matchEachOther(patterns []string, paths [][]byte) bool {
-	used := map[string]bool{}
-	for _, path := range paths {
-		matching := slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return !glob.Match(pattern, string(path)) })
-		if len(matching) == 0 {
-			return false
-		}
-		for _, pattern := range matching {
-			used[pattern] = true
-		}
-	}
-	return len(paths) > 0 && !slices.ContainsFunc(patterns, func(pattern string) bool { return !used[pattern] })
 }

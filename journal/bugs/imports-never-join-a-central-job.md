@@ -10,4 +10,4 @@
 
 **Test:** `TestAnImportWithACentralJobsPathsJoinsThatJob`.
 
-**Cost:** The job must be set first. Earlier imports stay a job of their own.
+**Cost:** The job must be set first, and must have run if it has wildcards. Earlier imports stay a job of their own.

@@ -104,13 +104,18 @@ func TestSeedDisksFromTwoSharesAreSaidToBeComplete(t *testing.T) {
 func TestAnImportWithACentralJobsPathsJoinsThatJob(t *testing.T) {
 	w := start(t, 1, 3)
 	site, other := w.Sites[0], t.TempDir()
-	w.check(os.WriteFile(filepath.Join(w.source, "letter"), nil, 0o600))
+	alice, bob := filepath.Join(w.source, "alice"), filepath.Join(w.source, "bob")
+	for _, file := range []string{alice, bob} {
+		w.check(os.WriteFile(file, nil, 0o600))
+	}
+	w.enrolAgent(site, "web")
 	w.run(site, "job", "set", "files", "--host", "web", "--path", filepath.Join(w.source, "*"))
-	for path, joins := range map[string]bool{filepath.Join(w.source, "letter"): true, other: false} {
+	w.runJob(0, site, "files", "web")
+	for i, paths := range [][]string{{alice, bob}, {alice}, {other}} {
 		var saved struct{ Job string }
-		w.check(site.Ask(w.ctx, &saved, "backup", path, "--host", "web", "--dataset", "files", "--time", "2021-12-31 23:00:00"))
-		if central := record.CentralJob("files"); (saved.Job == fmt.Sprintf("%x", central)) != joins {
-			t.Errorf("the import of %s has the job %s", path, saved.Job)
+		w.check(site.Ask(w.ctx, &saved, append([]string{"backup", "--host", "web", "--dataset", "files", "--time", "2021-12-31 23:00:00"}, paths...)...))
+		if central := record.CentralJob("files"); (saved.Job == fmt.Sprintf("%x", central)) != (i == 0) {
+			t.Errorf("the import of %s has the job %s", paths, saved.Job)
 		}
 	}
 }

@@ -238,6 +238,36 @@ func TestWhatNoSiteInReachCanTellIsNamedAndNeverEnded(t *testing.T) {
 	}
 }
 
+func TestLatestBesideASnapshotThatIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	w := startWith(t, mesh.Config{Sites: 2, Trash: "1h"})
+	here, origin := w.Sites[0], w.Sites[1]
+	tw := twin{placed{w, origin, origin, here}, map[string]string{}}
+	w.check(os.WriteFile(filepath.Join(w.source, "letter"), nil, 0o600))
+	tw.ids["old"] = tw.save(twinKind{}, w.source)
+	w.awaitExactly(here, tw.ids["old"])
+	w.run(here, "limit", "set", here.Name, "100kbit")
+	w.eventually("the limit to arrive", func() bool { return strings.Contains(string(w.run(origin, "limit", "list")), here.Name) })
+	w.check(os.WriteFile(filepath.Join(w.source, "large"), fenced{placed: tw.placed}.noise(32<<20, ""), 0o600))
+	tw.ids["new"] = tw.save(twinKind{}, w.source)
+	w.eventually("news of it", func() bool { return tw.answer(tw.ask("find --host web --latest 1 letter").Stdout) == "new" })
+	expect := func(line string, exit int, want, named string) {
+		if said := tw.ask(line); said.Exit != exit || tw.answer(said.Stdout) != want || tw.answer(said.Stderr) != named {
+			t.Errorf("`%s` exits %d, and says\n%s%s", line, said.Exit, said.Stdout, said.Stderr)
+		}
+	}
+	expect("forget --host web --latest 1 --yes --json", 1, "", "new")
+	expect("hold --remove --host web --latest 1 --yes --json --site "+here.Name, 1, "", "new")
+	w.refused(here, "1 snapshot of", "lock", "--host", "web", "--latest", "1", "--for", "1h")
+
+	for _, node := range origin.Nodes {
+		node.Kill()
+	}
+	expect("export --host web --latest 1 --to DIR --json", 1, "old", "new")
+	expect("find --host web --latest 1 letter", 1, "old", "new")
+	expect("lock --host web --latest 1 --for 1h --yes --json", 4, "new old", "new")
+}
+
 func TestAChangeOfACentralJobsPathsIsNoDeletion(t *testing.T) {
 	tw := startTwin(t, twinKind{central: true})
 	if said := tw.ask("restore latest:SRV --host web --target DIR"); said.Exit != 1 || tw.answer(said.Stderr) != "old pay2" {

@@ -148,6 +148,29 @@ func (s Selection) Newest(n uint) (kept Selection) {
 	return kept
 }
 
+// NewestInReach is Newest, with the last n of those that are not away too. A snapshot that is away may never come, so it pushes no other out.
+// passed are those of the Newest that are away.
+func (s Selection) NewestInReach(n uint, away func(api.SnapshotInfo) bool) (kept Selection, passed []api.SnapshotInfo) {
+	if kept = s.Newest(n); n == 0 {
+		return kept, nil
+	}
+	if passed = slices.DeleteFunc(kept.All(), func(info api.SnapshotInfo) bool { return !away(info) }); len(passed) == 0 {
+		return kept, nil
+	}
+	near := Selection{
+		Sure:      slices.DeleteFunc(slices.Clone(s.Sure), away),
+		Undecided: slices.DeleteFunc(slices.Clone(s.Undecided), func(u Undecided) bool { return away(u.SnapshotInfo) }),
+	}.Newest(n)
+	taken := map[record.ID]bool{}
+	repeated := func(info api.SnapshotInfo) (was bool) {
+		was, taken[info.ID] = taken[info.ID], true
+		return was
+	}
+	kept.Sure = slices.DeleteFunc(append(kept.Sure, near.Sure...), repeated)
+	kept.Undecided = slices.DeleteFunc(append(kept.Undecided, near.Undecided...), func(u Undecided) bool { return repeated(u.SnapshotInfo) })
+	return kept.Newest(0), passed
+}
+
 // lastIsCloned reports whether the dataset at the end of a sorted list is cloned.
 func lastIsCloned(list []Undecided) bool {
 	return record.Cloned(func(yield func(*record.Snapshot) bool) {
