@@ -38,8 +38,11 @@ func (s *spread) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size 
 func (s *spread) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Change) ([]bucket.Result, error) {
 	results, err := s.writer.Buckets.Apply(ctx, id, changes...)
 	if err == nil && s.eager && s.writes.Add(1)%2 == 0 {
-		// The leader was first, or a slow node has voided the proof. The leader's own sealer then tries again.
-		if err = s.writer.Buckets.Seal(ctx, id); errors.Is(err, journal.ErrMoved) || errors.Is(err, gate.ErrOvertaken) {
+		err = s.writer.Buckets.Seal(ctx, id)
+		for tries := 1; tries < 3 && errors.Is(err, gate.ErrOvertaken); tries++ { // A slow node has voided the proof.
+			err = s.writer.Buckets.Seal(ctx, id)
+		}
+		if errors.Is(err, journal.ErrMoved) { // The leader was first.
 			err = nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
@@ -30,6 +31,8 @@ type socket struct {
 	net.Conn
 	// onRead and onWrite, if set, are called when bytes have arrived and before any leave.
 	onRead, onWrite func()
+	// inLargeReply says that the bytes which arrive are those of a reply of at least LargeRequest.
+	inLargeReply atomic.Bool
 	// patience, if set, is how long a write may make no progress.
 	patience time.Duration
 

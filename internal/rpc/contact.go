@@ -12,6 +12,8 @@ import (
 type contact struct {
 	// heard is when bytes last arrived, in nanoseconds since the client was made.
 	heard atomic.Int64
+	// flowed is when bytes of a large reply last did.
+	flowed atomic.Int64
 	// roundTrip is the quickest that a connection has been accepted.
 	roundTrip atomic.Int64
 	// lastAccepted is when one last was, as heard is.
@@ -51,6 +53,9 @@ func (c *Client) LargestPacket(addr string) int {
 // Heard returns when bytes last arrived from addr on any connection, or zero if
 // none ever have. During a call a node that runs is heard at every Heartbeat.
 func (c *Client) Heard(addr string) time.Time { return c.timeOf(&c.contact(addr).heard) }
+
+// Flowed returns when bytes of a large reply last arrived from addr, or zero. A node that only shakes hands and sends heartbeats has none.
+func (c *Client) Flowed(addr string) time.Time { return c.timeOf(&c.contact(addr).flowed) }
 
 // Accepted returns when addr last accepted a connection, or zero if it never has. A paused node's kernel does.
 func (c *Client) Accepted(addr string) time.Time { return c.timeOf(&c.contact(addr).lastAccepted) }

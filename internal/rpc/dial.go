@@ -63,7 +63,13 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	contact := c.contact(addr)
-	s := &socket{Conn: direct(tcp), onRead: func() { c.stamp(&contact.heard) }}
+	s := &socket{Conn: direct(tcp)}
+	s.onRead = func() {
+		c.stamp(&contact.heard)
+		if s.inLargeReply.Load() {
+			c.stamp(&contact.flowed)
+		}
+	}
 	s.patient = c.options.Quiet || c.options.Local != nil && !c.options.WAN
 	if c.options.WAN {
 		s.onWrite = govern(tcp, false)

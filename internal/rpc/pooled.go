@@ -126,6 +126,8 @@ func (c *pooled) readAnswer(f frame, room room) ([]byte, callState, error) {
 		return nil, cutShort, errFrame
 	}
 	body := room(int(f.size))
+	c.socket.inLargeReply.Store(f.size >= LargeRequest)
+	defer c.socket.inLargeReply.Store(false)
 	if err := c.readFull(body); err != nil {
 		return nil, cutShort, err
 	}

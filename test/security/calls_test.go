@@ -54,9 +54,31 @@ var mayCall = []struct{ who, paths string }{
 	{"kit", `!expiry/empty !policy/floor-off !policy/longest-lock !placement/set !placement/remove`},
 }
 
+// unaudited are the calls that need leave no entry in the audit log: they change nothing that lasts, and return no file's name or content.
+const unaudited = `/ping access/list agent/poll audit/list backup/await backup/begin backup/fence backup/signatures backup/upload backup/verdict
+	buckets/list buckets/points console/link end-run expiry/host-holds expiry/identify expiry/preview expiry/trash hosts
+	job/hosts job/list nodes/weigh pin/end pin/renew ping placement/list placement/plan policy/list policy/plan quota/list
+	replication/limits report/evidence report/expectations report/nights runs settings/begin sites/list sites/lost snapshots/jobs
+	snapshots/latest snapshots/list snapshots/prepare snapshots/resolve usage`
+
+func TestOnlyTheListedCallsLeaveNoAuditEntry(t *testing.T) {
+	found := callsWith(t, `[^}]*NoEntry`)
+	if len(found) == 0 {
+		t.Fatal("no call was found")
+	}
+	for _, path := range found {
+		if !slices.Contains(strings.Fields(unaudited), strings.TrimPrefix(path, "/v1/")) {
+			t.Errorf("%s leaves no entry", path)
+		}
+	}
+}
+
 // allCalls returns the path of every call that the product's source declares.
-func allCalls(t *testing.T) (paths []string) {
-	declaration := regexp.MustCompile(`Method\[.*\]\{\s*Path: +"(/[^"]*)"`)
+func allCalls(t *testing.T) []string { return callsWith(t, "") }
+
+// callsWith is allCalls for the declarations that go on with a pattern.
+func callsWith(t *testing.T, rest string) (paths []string) {
+	declaration := regexp.MustCompile(`Method\[.*\]\{\s*Path: +"(/[^"]*)"` + rest)
 	harness.Check(t, filepath.WalkDir("../../internal", func(file string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(file, ".go") || strings.HasSuffix(file, "_test.go") {
 			return err

@@ -182,3 +182,35 @@ func TestASilentSiteIsLeftOnlyForOneThatCanTakeTheWork(t *testing.T) {
 		})
 	}
 }
+
+func TestACallOutlastsItsFailuresWhileOtherRepliesFillTheLine(t *testing.T) {
+	large := rpc.Method[rpc.Empty, []byte]{Path: "/large", Allow: which.Allow, Effect: which.Effect, ServedBy: which.ServedBy, Audit: which.Audit}
+	for name, flowing := range map[string]bool{"replies arrive": true, "none does": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			mesh := rpctest.NewMemoryMesh(t)
+			n, eases := mesh.Serve("s", "s-a"), time.Now().Add(2*time.Minute)
+			api.Ping.Handle(n.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) {
+				return &api.PingResponse{Ready: true}, nil
+			})
+			large.Handle(n.Mux, func(context.Context, *rpc.Empty) (*[]byte, error) { return new(make([]byte, 1<<20)), nil })
+			which.Handle(n.Mux, func(context.Context, *rpc.Empty) (*int, error) {
+				if time.Now().Before(eases) {
+					return nil, rpc.Errorf(rpc.Unavailable, "connection reset")
+				}
+				return new(0), nil
+			})
+			caller := rpc.NewClient(mesh.Host("h"), rpc.Options{Site: "s", Dial: mesh.Dial})
+			defer caller.Close()
+			site := client.New("s", caller, []string{n.Addr})
+			go func() {
+				for flowing && time.Now().Before(eases) && wait.Sleep(t.Context(), 5*time.Second) {
+					_, _ = client.Call(t.Context(), site, large, nil)
+				}
+			}()
+			if _, err := client.Call(t.Context(), site, which, nil); (err == nil) != flowing {
+				t.Errorf("the call ends with %v", err)
+			}
+			time.Sleep(time.Minute) // The pings end.
+		})
+	}
+}

@@ -28,6 +28,8 @@ var ErrCrowded = errors.New("its nodes take connections, so it may be overloaded
 const (
 	// pingTimeout ends a ping on a connection that is dead without having been closed.
 	pingTimeout = 10 * time.Second
+	// A call has starvedFactor times the patience while the site's replies to other calls keep arriving.
+	starvedFactor = 20
 	// A silence that passed makes the client more patient for lagMemory, by at most twice maxLag.
 	lagMemory, maxLag = time.Minute, 5 * time.Second
 )
@@ -380,6 +382,8 @@ func (s *Site) hopeless(timing Timing, trouble time.Duration, last error) (end b
 		limit = timing.FirstContact
 	case (allGone || problem != nil) && time.Since(s.lastReady) > timing.Outage:
 		limit = min(limit, timing.Outage)
+	case problem == nil && time.Since(s.latest(s.rpc.Flowed)) < timing.Patience/2: // Other calls' replies fill the line, and starve this one.
+		limit = starvedFactor * timing.Patience
 	}
 	// The pause between two refusals is no silence, and must not hide their reason.
 	if s.takesNoConnection() && time.Since(s.quiet.since) >= timing.Silence/2 && problem == nil && s.answered && !refusesConnections(last) {

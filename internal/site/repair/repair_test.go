@@ -139,7 +139,7 @@ func testARestartCostsOnlyTheShardsThatTheNodeMissed(t *testing.T) {
 	chunks := s.fill(1, 10)
 	s.awaitHealth()
 	s.Kill(6)
-	s.await("the node to be missed", func(h repair.Health) bool { return !h.Healthy && !h.Nodes[6].Up })
+	s.await("the node to be missed", func(h repair.Health) bool { return !h.Healthy && !h.Nodes[6].Up && h.Spares == 2 })
 	before := s.files()
 	time.Sleep(4 * time.Second) // longer than a blip
 	if !slices.Equal(s.files(), before) {
