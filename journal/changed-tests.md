@@ -348,3 +348,34 @@ A model that wrote none of these changes read them, and ran nothing.
 
 After that reading, the silent site's test came to run each case with small and with large snapshots, and `choosing-many.sh` counts all matches. Nobody else has read those two changes.
 The race steps leave out two new tests of pacing, which take 170 s there. They passed under the detector once.
+
+## The fixes of release 0.7
+
+Models that wrote none of these changes read them, from 4cdaa744 to ef6e53d7, and ran nothing. Those that are not listed only add cases or follow a signature.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The drill's listings | They count as failed during the new fault `strand-flash`. | As strict in all earlier worlds. **In the new one it excuses more than it needs to.** [Four seeds](settling-by-pack.md#in-the-simulation) had lost a snapshot that was listed and not confirmed. But a listing that hides a confirmed snapshot, or shows a forgotten one, now passes too. |
+| The checker of buckets | A merge may no longer write an object again. | Stricter. Its own table lost the case of that excuse. |
+| The simulation's planted bugs, the imagined next release, and `test/upgrades` | They follow the code and the new release. | As strict. There is one more planted bug, and one more release. |
+| The lock model, `TestAPolicyCoversWhatIs…` and `TestASlowClockEscapesNoLockingPolicy` | A covered backup comes back whatever its date. | Stricter about locks. Looser about what stays forgotten, which is [the fix's cost](bugs/slow-clock-escapes-a-locking-policy.md). **They no longer test the rule by dates,** which a site still follows until it has format 7. |
+| `TestAReplayRevivesNoCoverThatWasDropped` | It is held at format 6. | As strict. It is the one case that is left of that rule. |
+| `TestEveryCallThatHostsMayMakeSaysWhetherItIsAudited` | Deleted. [Each call declares its rules](declared-calls.md), and a test on Linux tries every path with every credential. | Stricter about who may call. **A little looser about the log:** a call that declares `Reads` or `Adds` may go without an entry, and no list in a test has to agree. |
+| Buckets' `TestConformance` | Its extra seal may fail with `ErrOvertaken`. | As strict about S3's answers. **Looser about seals,** with no change of the product behind it: that seal is not tried again, so "mostly in the tree" passes even if all are refused. |
+| The tests of clashes, the seals' oracle, and the deleted `TestALockIsNoWriteOfItsKey` | A merge writes nothing. | **Looser, as the product is:** the winning index may name deleted objects, and [that promise is withdrawn](clash-winners.md#why-no-merge-is-right). Stricter about deletes, and about reverts to either side. |
+| `TestCallersOnSlowLinesLeaveTheOthersTheirBudget` | Replaced by [the tests of the spool](slow-callers.md). | Stricter while the data folder has room: they add reads, and hosts that were not known to be slow. **Looser without room, as the product is.** Another host's upload then waits even for callers that are known to be slow, which is an open bug's test. |
+| `TestBusyOpenersCostTimeButNoBytes…` | The openers are busy for 20 s, and not five minutes. | **Looser, as the product is,** since opening has [a deadline](bugs/hung-zstd-stops-copies.md). New tests cover the deadline, and three minutes' patience on a slow link. |
+| `TestARestartCostsOnlyTheShardsThatTheNodeMissed` | It compares all shards' names. | Stricter about rebuilding. **It no longer checks the spares** that the site reports with a node down. |
+| `TestARequestIsInDoubtOnlyIfItMayHaveBeenHeldUp` | New in this release. Its connections came to have two earlier requests, and not one. | A little looser than at first, as the product is: it believes a wrong clock only after two. |
+| `TestNothingIsSettledWhileThreeNodesKeepShardsOnFlash` | Replaced by tests of [settling by pack](settling-by-pack.md). | Stricter for packs in use. Unused ones now settle, by design. The old count is still tested for nodes of 0.6. |
+| `TestAViewerChoosesSnapshotsByPath` | Replaced by [its opposite](bugs/viewer-confirms-a-guessed-source.md). | As strict, for the new rule. |
+| The catalog's tests of awaited buckets | They pass in the old rule for what may come. | As strict about the catalog. The real rule is tested on sites. |
+| Three tests of files that a central job withholds | They moved to a file for Linux. | They are new in this release. The two of 0.6 still run everywhere. |
+| The tests of a lost part | They were tests of open bugs. | Stricter. They demand that garbage goes, and that only a lost part leaves its upload. |
+| The tests of rot in `test/e2e` | The node is paused while rot is planted, and there is a second backup. | As strict. The same quarter rots, and the old data must still be read. |
+| The test of old machines | It waits for a `forget` to reach the other site. | As strict. The exact list is checked before and after. |
+| The tests of voters | A site of seven has seven. | As strict, on nine nodes where they had seven. Five voters are tested on six. |
+| The tests of the budget, a failing merge, a drain without room and a branch's `test-restore` | They demand more. | Stricter. |
+| `TestANodeTakesItsFirstDiskOnlyOnceItsSiteIsUpgraded` | Deleted with its check. | Nothing is lost. Nodes of 0.5 can't run beside this release. |
+
+After that reading, four were tightened as the reader proposed. `TestAPolicyCoversWhatIs…` also runs at format 6, with its old expectations. `TestConformance` tries its extra seal three times, and then fails. The restart's test checks the spares again, and `TestOnlyTheListedCallsLeaveNoAuditEntry` names the calls that need no entry. The drill still leaves out all listings during `strand-flash`.
