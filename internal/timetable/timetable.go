@@ -125,7 +125,7 @@ func (p Place) within(span, gap time.Duration) time.Duration {
 
 // Next returns when a job is next to start, which has passed if it is due, or zero if it never is.
 // since is when the host got the schedule, and last when the last run that counts began, or zero.
-// However many windows were missed, one run makes up for them. If a window has moved so far that the host would be late, it first runs once more at the old time.
+// However many windows were missed, one run makes up for them.
 func (s Schedule) Next(since, last time.Time, place Place, local *time.Location) time.Time {
 	w, err := s.window(local)
 	switch {
@@ -139,11 +139,7 @@ func (s Schedule) Next(since, last time.Time, place Place, local *time.Location)
 	for days := -2; ; days++ {
 		if opens, closes := w.on(later(since, last), days); opens.After(last) && closes.After(since) {
 			opens = later(opens, since)
-			start := opens.Add(place.within(closes.Sub(opens)*3/4, gap)) // The last quarter is for the last backups.
-			if moved := since.After(last) && since.Sub(last) < day; moved && start.Sub(last) > s.LateAfter() {
-				return last.Add(day)
-			}
-			return start
+			return opens.Add(place.within(closes.Sub(opens)*3/4, gap)) // The last quarter is for the last backups.
 		}
 	}
 }

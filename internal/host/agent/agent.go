@@ -120,16 +120,17 @@ func Run(ctx context.Context, c Config) {
 func (a *agent) startDue(ctx context.Context) time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	sleep, now := longestSleep, clock.Now().Round(0)
+	sleep, now, zone := longestSleep, clock.Now().Round(0), clock.HostZone()
 	for name, job := range a.state.Jobs {
-		if job.mendClock(now) {
+		mended, moved := job.mendClock(now), job.followZone(now, zone)
+		if mended || moved {
 			a.state.save()
 		}
 		if job.parsed == nil || ctx.Err() != nil || slices.ContainsFunc(a.runs, func(r *run) bool { return r.Job == name && r.ended.IsZero() }) {
 			continue
 		}
 		left := longestSleep
-		if next := job.parsed.Next(job.Since, job.Last, job.Place, clock.HostZone()); !next.IsZero() && !job.parsed.Paused {
+		if next := job.next(zone); !next.IsZero() && !job.parsed.Paused {
 			left = max(next.Sub(now), time.Until(a.retries[name].at))
 		}
 		if left > 0 && len(a.asked[name]) == 0 {

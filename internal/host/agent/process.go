@@ -205,24 +205,31 @@ func unfinished(format string, args ...any) Outcome {
 	return Outcome{State: api.RunFailed, Message: fmt.Sprintf(format, args...), Again: true, Untold: true}
 }
 
-// lockJob goes on without the lock if its file can't be made, as on a disk that is full or hangs.
+// lockJob goes on without the lock if its file can't be made, as on a disk that is full or hangs. It takes the lock once such a disk answers.
 func lockJob(ctx context.Context, dir, name string) (unlock func()) {
-	opened := make(chan *os.File, 1)
-	go func() {
+	return lockOnceOpen(ctx, func() *os.File {
 		_ = os.MkdirAll(dir, 0o700)
 		file, _ := os.OpenFile(filepath.Join(dir, name), os.O_CREATE|os.O_RDWR, 0o600)
-		opened <- file
+		return file
+	})
+}
+
+func lockOnceOpen(ctx context.Context, open func() *os.File) (unlock func()) {
+	opened, locked, released := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	go func() {
+		lock := open()
+		close(opened)
+		for lock != nil && errors.Is(filelock.Try(lock), filelock.ErrLocked) && ctx.Err() == nil {
+			wait.Sleep(ctx, 200*time.Millisecond)
+		}
+		close(locked)
+		<-released
+		_ = lock.Close()
 	}()
-	var lock *os.File
 	select {
-	case lock = <-opened:
+	case <-opened:
+		<-locked
 	case <-time.After(folderPatience):
 	}
-	if lock == nil {
-		return func() {}
-	}
-	for errors.Is(filelock.Try(lock), filelock.ErrLocked) && ctx.Err() == nil {
-		wait.Sleep(ctx, 200*time.Millisecond)
-	}
-	return func() { _ = lock.Close() }
+	return func() { close(released) }
 }

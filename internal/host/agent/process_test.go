@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/filelock"
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
@@ -65,4 +69,32 @@ func TestAProcessThatSendsNoNotesIsKilled(t *testing.T) {
 	if outcome.State != api.RunFailed || !strings.Contains(outcome.Message, errNoNotes.Error()) {
 		t.Errorf("the run ended as %+v", outcome)
 	}
+}
+
+func TestARunTakesItsLockOnceAHungFolderAnswers(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "job")
+	open := func() *os.File {
+		file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
+		if err != nil {
+			t.Error(err)
+		}
+		return file
+	}
+	synctest.Test(t, func(t *testing.T) {
+		unlock := lockOnceOpen(t.Context(), func() *os.File {
+			time.Sleep(2 * folderPatience)
+			return open()
+		})
+		time.Sleep(2 * folderPatience)
+		other := open()
+		defer other.Close()
+		if err := filelock.Try(other); !errors.Is(err, filelock.ErrLocked) {
+			t.Errorf("during the run, another gets %v", err)
+		}
+		unlock()
+		synctest.Wait()
+		if err := filelock.Try(other); err != nil {
+			t.Errorf("after the run, another gets %v", err)
+		}
+	})
 }

@@ -54,6 +54,10 @@ type keptJob struct {
 	// Since is when the host got the schedule, and Last when the last run that counts began.
 	Since, Last time.Time
 	Place       timetable.Place
+	// Owed is the start in the job's former window, if the present one would make the host late. The next run ends it.
+	Owed time.Time `json:",omitzero"`
+	// Zoned is a recent instant, in the zone that the host then had.
+	Zoned time.Time `json:",omitzero"`
 
 	// parsed is nil if every version has been refused. refused is then, or also, the last that was. A new process looks at it again, and so does the end of each run.
 	parsed  *api.CentralJob
@@ -166,13 +170,7 @@ func (s *state) set(sent api.AgentJob, now time.Time) error {
 		job.refused = &sent
 		return err
 	}
-	// A new window starts no run at once, unless the host would otherwise go without one for a night.
-	if job.parsed == nil || parsed.Schedule != job.parsed.Schedule {
-		if job.parsed == nil || job.parsed.Period() == 0 || now.Sub(job.Last) < api.Night {
-			job.Since = now
-		}
-		job.Place = timetable.Place{}
-	}
+	job.reschedule(parsed.Schedule, now, clock.HostZone())
 	job.AgentJob, job.parsed, job.refused = sent, parsed, nil
 	return nil
 }
@@ -192,32 +190,6 @@ func (j *keptJob) held() api.AgentJob {
 		last = *j.refused
 	}
 	return api.AgentJob{Name: last.Name, Revision: last.Revision, Sum: last.Sum}
-}
-
-// takePlace takes the host's turn from a site, unless it is waiting for the one that it has. A site's order changes as hosts are
-// saved, and a rank that has moved up would have passed.
-func (j *keptJob) takePlace(place timetable.Place, now time.Time) {
-	if j.parsed != nil && j.Place.Hosts > 0 {
-		if opens := j.parsed.Next(j.Since, j.Last, timetable.Place{}, clock.HostZone()); !opens.IsZero() && !opens.After(now) {
-			return
-		}
-	}
-	j.Place = place
-}
-
-// mendClock keeps the times of a clock that was ahead from putting the job off until then. It reports whether it changed them.
-func (j *keptJob) mendClock(now time.Time) bool {
-	switch {
-	case j.Last.Sub(now) > setBack || j.Since.Sub(now) > setBack: // Nobody knows how long ago that was, so a window counts as missed.
-		j.Since, j.Last = now.Add(-2*24*time.Hour), time.Time{}
-	case j.parsed != nil && j.parsed.Every > 0 && j.Last.After(now):
-		j.Last = now
-	case j.Since.After(now):
-		j.Since = now
-	default:
-		return false
-	}
-	return true
 }
 
 // takeAsk reports whether an ask is new.

@@ -60,7 +60,7 @@ func TestANewWindowNeitherSkipsANightNorStartsARunAtNoon(t *testing.T) {
 		if err := s.set(sent(t, 2, map[string]any{"Daily": c.window}), c.change); err != nil {
 			t.Fatal(err)
 		}
-		if next := job.parsed.Next(job.Since, job.Last, job.Place, time.UTC); next.After(c.change) == c.due {
+		if next := job.next(time.UTC); next.After(c.change) == c.due {
 			t.Errorf("%+v: it is due at %s", c, next)
 		}
 	}
@@ -75,8 +75,12 @@ func TestAMovedWindowMakesNoHostLate(t *testing.T) {
 	if err := s.set(sent(t, 2, map[string]any{"Daily": "15:00-16:00", "Zone": "UTC"}), at(2, 17)); err != nil {
 		t.Fatal(err)
 	}
-	if next := job.parsed.Next(job.Since, job.Last, job.Place, time.UTC); !next.Equal(at(2, 22)) {
+	if next := job.next(time.UTC); !next.Equal(at(2, 22)) {
 		t.Errorf("it is due at %s", next)
+	}
+	job.Last = at(2, 22)
+	if next := job.next(time.UTC); !next.Equal(at(3, 15)) {
+		t.Errorf("it is then due at %s", next)
 	}
 }
 
@@ -93,5 +97,33 @@ func TestAHostKeepsItsTurnWhileItsWindowIsOpen(t *testing.T) {
 		if job.takePlace(timetable.Place{Rank: step.told, Hosts: 1000}, step.now); job.Place.Rank != step.want {
 			t.Errorf("at %s the rank is %d, and not %d", step.now, job.Place.Rank, step.want)
 		}
+	}
+}
+
+func TestAFirstWindowStartsNoRunAtTheHourOfOneByHand(t *testing.T) {
+	at := func(day, hour int) time.Time { return time.Date(2027, 1, day, hour, 0, 0, 0, time.UTC) }
+	s := loadState(t.TempDir(), t.Errorf)
+	_ = s.set(sent(t, 1, map[string]any{"Daily": ""}), at(1, 11))
+	job := s.Jobs["files"]
+	job.Last = at(1, 12)
+	if err := s.set(sent(t, 2, map[string]any{"Daily": "01:00-04:00", "Zone": "UTC"}), at(2, 7)); err != nil {
+		t.Fatal(err)
+	}
+	if next := job.next(time.UTC); !next.Equal(at(3, 1)) {
+		t.Errorf("it is due at %s", next)
+	}
+}
+
+func TestANewZoneStartsNoRunByDay(t *testing.T) {
+	east := time.FixedZone("east", 3600)
+	s := loadState(t.TempDir(), t.Errorf)
+	_ = s.set(sent(t, 1, map[string]any{"Daily": "01:00-04:00", "Zone": ""}), time.Date(2027, 1, 1, 12, 0, 0, 0, east))
+	job := s.Jobs["files"]
+	job.Last = time.Date(2027, 1, 2, 1, 0, 0, 0, east)
+	noon := time.Date(2027, 1, 2, 12, 0, 0, 0, time.UTC)
+	job.followZone(noon, east)
+	job.followZone(noon.Add(time.Second), time.UTC)
+	if next := job.next(time.UTC); !next.Equal(time.Date(2027, 1, 3, 1, 0, 0, 0, time.UTC)) {
+		t.Errorf("it is due at %s", next)
 	}
 }

@@ -47,7 +47,7 @@ func (b *Backup) mountsUnderMapped() map[string]string {
 		return nil
 	}
 	const slash = string(filepath.Separator)
-	found, points := map[string]string{}, scan.DiskMounts()
+	found, points := map[string]string{}, b.withoutCopies(scan.DiskMounts())
 	for _, source := range b.Sources {
 		if !isMapped(source) {
 			continue
@@ -63,6 +63,18 @@ func (b *Backup) mountsUnderMapped() map[string]string {
 		}
 	}
 	return found
+}
+
+// withoutCopies leaves out of some mount points those of the mapped copies themselves. A snapshot of the root is mounted below the root.
+func (b *Backup) withoutCopies(points []string) []string {
+	seen, copies := map[string]bool{"": true}, map[string]bool{}
+	for _, source := range b.Sources {
+		if !seen[source.MappedFrom] {
+			path, _ := filepath.EvalSymlinks(source.MappedFrom) // One that is missing is no mount point.
+			seen[source.MappedFrom], copies[path] = true, true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(points), func(point string) bool { return copies[point] })
 }
 
 // isBareMountPoint reports whether a folder of a mapped copy is only the place where its live folder has another disk.

@@ -111,3 +111,14 @@ func TestACentralJobsPathThatIsASymlinkMakesItPartial(t *testing.T) {
 	h.options.Sources = []backup.Source{{Path: h.path("srv"), Found: true}}
 	h.saveWith(0, 0)
 }
+
+func TestACopyThatIsMountedBelowItsOwnLiveFolderLacksNothing(t *testing.T) {
+	h := newHost(t)
+	h.mountDisk("", "btrfs")
+	h.sh("mkdir -p live/nightly; put live/index page")
+	h.mountDisk("live/nightly", "btrfs")
+	h.sh("mkdir live/nightly/nightly; put live/nightly/index page")
+	h.options.Sources = []backup.Source{{Path: h.path("live/nightly"), As: h.path("live"), MappedFrom: h.path("live/nightly")}}
+	h.saveWith(0, 0)
+	h.expectFiles("live/index=page")
+}
