@@ -4,7 +4,6 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -46,7 +45,6 @@ func (b *Backup) mountsUnderMapped() map[string]string {
 	if !b.Time.IsZero() || b.Exclude.OtherFileSystems || !slices.ContainsFunc(b.Sources, isMapped) { // History is not of this machine's disks.
 		return nil
 	}
-	const slash = string(filepath.Separator)
 	found, points := map[string]string{}, b.withoutCopies(scan.DiskMounts())
 	for _, source := range b.Sources {
 		if !isMapped(source) {
@@ -57,7 +55,7 @@ func (b *Backup) mountsUnderMapped() map[string]string {
 			continue // The copy stands for no folder of this host.
 		}
 		for _, point := range points {
-			if rest, below := strings.CutPrefix(point+slash, strings.TrimSuffix(live, slash)+slash); below {
+			if rest, below := cutFolder(point, live); below {
 				found[filepath.ToSlash(filepath.Join(source.As, rest))] = point
 			}
 		}

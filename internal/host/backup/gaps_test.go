@@ -5,7 +5,9 @@ package backup_test
 import (
 	"context"
 	"io"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -121,4 +123,61 @@ func TestACopyThatIsMountedBelowItsOwnLiveFolderLacksNothing(t *testing.T) {
 	h.options.Sources = []backup.Source{{Path: h.path("live/nightly"), As: h.path("live"), MappedFrom: h.path("live/nightly")}}
 	h.saveWith(0, 0)
 	h.expectFiles("live/index=page")
+}
+
+// findByWildcard makes the sources those that a pattern matches now, stored under to if they are read under from.
+func (h *host) findByWildcard(pattern, from, to string) {
+	h.options.Central, h.options.Wildcards, h.options.Sources = true, []string{h.path(pattern)}, nil
+	paths, err := filepath.Glob(h.path(pattern))
+	h.must(err)
+	for _, path := range paths {
+		if _, err := os.Stat(path); err != nil {
+			continue
+		}
+		source := backup.Source{Path: path, Found: true, Follow: true}
+		if from != "" {
+			source.As, source.MappedFrom = strings.Replace(path, h.path(from), h.path(to), 1), h.path(from)
+		}
+		h.options.Sources = append(h.options.Sources, source)
+	}
+}
+
+func TestAWildcardMissesNoDiskBehindALinkOrAMapping(t *testing.T) {
+	for name, c := range map[string]struct{ pattern, from, to, files string }{
+		"link":    {"srv/*", "", "", "srv/a/file=1 srv/b/file=2"},
+		"mapping": {"mnt/*/data", "mnt", "stored", "stored/a/data/file=1 stored/b/data/file=2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.sh("put mnt/a/data/file 1; mkdir srv; ln -s ../mnt/a/data srv/a; ln -s ../mnt/b/data srv/b")
+			h.mountDisk("mnt/b", "btrfs")
+			h.sh("put mnt/b/data/file 2; put mnt/c/data/file 3; ln -s ../mnt/c/data srv/c")
+			h.findByWildcard(c.pattern, c.from, c.to)
+			h.saveWith(0, 0)
+
+			h.sh("umount -l mnt/b; rm -r mnt/c")
+			h.findByWildcard(c.pattern, c.from, c.to)
+			for range 3 {
+				h.saveWithGap(record.GapDisk, 0)
+				h.expectFiles(c.files)
+			}
+
+			h.mountDisk("mnt/b", "btrfs")
+			if c.from == "" { // A link that leads nowhere does not tell that its disk is back.
+				h.must(h.options.Exclude.Patterns.Add("b", false))
+			}
+			h.saveWith(0, 0)
+			h.expectFiles(strings.Fields(c.files)[0])
+		})
+	}
+}
+
+func TestAWildcardInAMappedCopyNamesALiveDiskThatItLacks(t *testing.T) {
+	h := newHost(t)
+	h.sh("put copy/a/data/file 1; put live/a/data/file 1; mkdir copy/b")
+	h.mountDisk("live/b", "btrfs")
+	h.findByWildcard("copy/*/data", "copy", "live")
+	h.saveWith(0, 0)
+	h.sh("put live/b/data/file 2")
+	h.saveWithGap(record.GapMount, 0)
 }

@@ -91,8 +91,8 @@ type Source struct {
 	// Disk, if set, has the bytes of the file As, which is its Path.
 	Disk *image.Disk
 
-	// unmounted means that it is missing, since its disk is.
-	unmounted bool
+	// missing, unless nil, says which disk's absence keeps it from being there.
+	missing error
 	// byOperator means that a central job names it without a wildcard.
 	byOperator bool
 }

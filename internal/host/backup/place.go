@@ -44,10 +44,7 @@ func (t *task) savePlace(at *target) {
 			t.saveWhole(at)
 			return
 		}
-		if source.unmounted {
-			err = errUnmounted
-		}
-		t.finish(at, err)
+		t.finish(at, cmp.Or(source.missing, err))
 	}
 	if leads {
 		t.saveWay(at)

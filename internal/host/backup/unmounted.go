@@ -24,30 +24,35 @@ import (
 // errUnmounted is stored with the carried entry, by which the next backup knows it.
 var errUnmounted = gapError{record.GapDisk, "its disk is not mounted; mount it, or exclude this path"}
 
-// addUnmounted arranges the sources anew, with those that the Wildcards found for the base on a disk that is away.
+// addUnmounted arranges the sources anew, with those that the Wildcards miss for lack of a disk.
 func (b *Backup) addUnmounted(ctx context.Context, site *client.Site, base *api.SnapshotInfo) (err error) {
 	b.sources = b.found
-	if len(b.Wildcards) == 0 || base == nil || base.Snapshot.Job() != b.job() ||
-		!base.Snapshot.Abridged() && base.Snapshot.SourcesHash() == chunk.Name(record.SourceSetOf(b.found.paths)) {
-		return nil
-	}
-	search := unmountedSearch{nodes: site.Source(base.ID)}
-	for _, pattern := range b.Wildcards {
-		top := oldWay{entry: manifest.Root(base.Snapshot.Root), path: "/", place: b.found.root}
-		if err := search.walk(ctx, top, filter.Components(pattern)); errors.Is(err, client.ErrUnreachable) {
-			return err
-		} else if err != nil { // A damaged snapshot must not stop the next.
-			b.Notify(Event{Kind: Notice, Text: fmt.Sprintf("the last snapshot does not tell whether a disk under %s is missing: %v", pattern, err)})
+	wildcards := b.storedWildcards()
+	missing := b.missingFromCopies(wildcards)
+	if len(wildcards) > 0 && base != nil && base.Snapshot.Job() == b.job() &&
+		(base.Snapshot.Abridged() || base.Snapshot.SourcesHash() != chunk.Name(record.SourceSetOf(b.found.paths))) {
+		nodes := site.Source(base.ID)
+		for _, w := range wildcards {
+			search := unmountedSearch{nodes: nodes, mapping: w.mapping}
+			top := oldWay{entry: manifest.Root(base.Snapshot.Root), path: "/", place: b.found.root}
+			if err := search.walk(ctx, top, filter.Components(w.pattern)); errors.Is(err, client.ErrUnreachable) {
+				return err
+			} else if err != nil { // A damaged snapshot must not stop the next.
+				b.Notify(Event{Kind: Notice, Text: fmt.Sprintf("the last snapshot does not tell whether a disk under %s is missing: %v", w.pattern, err)})
+			}
+			missing = append(missing, search.sources...)
 		}
 	}
-	if len(search.sources) > 0 {
-		b.sources, err = arrange(slices.Concat(b.found.all, search.sources))
+	if len(missing) > 0 {
+		b.sources, err = arrange(slices.Concat(b.found.all, missing))
 	}
 	return err
 }
 
+// unmountedSearch finds what one wildcard found for the base on a disk that is away.
 type unmountedSearch struct {
 	nodes   chunk.Source
+	mapping mapping
 	sources []Source
 }
 
@@ -67,8 +72,8 @@ func (s *unmountedSearch) walk(ctx context.Context, at oldWay, pattern []string)
 	case at.place.covers(pattern):
 		return nil
 	case len(pattern) == 0 || len(pattern) == 1 && pattern[0] == "**":
-		if at.isUnmounted() {
-			s.sources = append(s.sources, Source{Path: filepath.FromSlash(at.path), Found: true, unmounted: true})
+		if at.isUnmounted(s.mapping) {
+			s.sources = append(s.sources, s.mapping.missingSource(filepath.FromSlash(at.path), errUnmounted))
 		}
 		return nil
 	case at.entry.Type != manifest.Dir:
@@ -108,19 +113,21 @@ func (p *place) covers(pattern []string) bool {
 }
 
 // isUnmounted reports whether the entry is missing from this host together with its disk.
-func (at oldWay) isUnmounted() bool {
-	if _, err := os.Lstat(at.path); err == nil {
+func (at oldWay) isUnmounted(m mapping) bool {
+	if _, err := os.Stat(m.readAt(at.path)); err == nil { // A symlink stays when the disk behind it goes.
 		return false
 	}
-	if slices.ContainsFunc(at.mounts, func(point string) bool { return !entersDisk(point) }) {
+	// A mark is of the live folder or of its copy.
+	mounted := func(point string) bool { return entersDisk(point) || entersDisk(m.readAt(point)) }
+	if slices.ContainsFunc(at.mounts, func(point string) bool { return !mounted(point) }) {
 		return true
 	}
 	// If it was missing then too, the base has no mark for its disk. It was deleted if a disk has come and it has not.
 	if carried := at.entry.Carried; at.entry.Omitted != errUnmounted.text && (carried == nil || carried.Why != errUnmounted.text) {
 		return false
 	}
-	for dir := path.Dir(at.path); dir != "/"; dir = path.Dir(dir) {
-		if entersDisk(dir) && !slices.Contains(at.mounts, dir) {
+	for dir := at.path; dir != "/"; dir = path.Dir(dir) {
+		if entersDisk(m.readAt(dir)) && filepath.FromSlash(dir) != m.to && !slices.Contains(at.mounts, dir) {
 			return false
 		}
 	}
