@@ -22,7 +22,7 @@ Only the last was built. The others fell on paper.
 A request can't have been sent before the last answer on its connection. So one that was held up ends a silence, either before its header or near the end of its body.
 A silence before the header is usual, so the date must be old too. It is compared with the connection's earlier dates, which makes a wrong clock harmless. The date of a presigned URL says nothing.
 
-The node tells the leader the earliest time at which the client may have left. The leader refuses the write if the key has changed since, here or by a merge, or if its term or its memory don't reach back so far.
+The node tells the leader the earliest time at which the client may have left. The leader refuses the write if the key has changed since, here or by a merge, or if its memory doesn't reach back so far. A leader that was elected meanwhile has no memory of that time. So each node keeps views of the state for five seconds, and sends along what the bucket had then. The leader looks in the bucket for a write that this lacks.
 
 The proof of life is the next try. It comes on a new connection, and so ends no silence, whatever its clock, key or signature. A client that pauses in every body would still starve beside a busy key. So bytes that were refused for a pause pass when they are sent again after that refusal.
 
@@ -37,9 +37,11 @@ A tester broke the first version in four ways:
 - I moved a write's rank back by the delay that its date showed. A client whose clock was set right then lost to its own earlier write at another site. No rank depends on a client's clock now.
 - The repeat of a refused body was itself given up in a second cut, and passed. Without versions it now counts as the earlier write. With versions or a condition it still passes, since nothing tells it from a slow client.
 
+At first every write in doubt was refused after an election. The test of rolling upgrades then failed under load: a request that looked 1.25 s old met a clean change of leader, and got a 503 for a key that nobody had written. Noting when each bucket changed would have needed a hook in every command, so nodes keep views instead: at most 21, and one on an idle site.
+
 ## What it costs, and what is left
 
-A request that came in good time costs two readings of the clock for each read of its body. A living client gets one 503 if its request looks held up and its key has just changed, if the site has just had an election, or if the network has held it up for over two seconds.
+A request that came in good time costs two readings of the clock for each read of its body. A living client gets one 503 if its request looks held up and its key has just changed, if it may have waited over five seconds across an election, or if the network has held it up for over two seconds.
 
 Dates have whole seconds. A request that arrives within 1.25 s of being signed can pass for a new one, or within 2.25 s if its client's clock is wrong. So can one that was given up within half a second.
 A proxy that ends TLS and shares its connections among clients hides their silences. The packaged HAProxy does not.

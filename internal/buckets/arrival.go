@@ -51,18 +51,20 @@ type position struct {
 	// After is the age of the term. If the call may have been held up, its client may have left up to Doubt before. See bucket.Delay.
 	After, Doubt time.Duration `cbor:",omitzero"`
 	InBody       bool          `cbor:",omitzero"`
+	// Before has writes that the bucket had before the client may have left. It is nil if the call's node does not know those.
+	Before *journal.Seen `cbor:",omitzero"`
 
 	// waits says that the turn had yet to begin.
 	waits bool
 }
 
 // add gives a position that has just come the delay of its call.
-func (p *position) add(delay bucket.Delay) {
+func (p *position) add(delay bucket.Delay, before *journal.Seen) {
 	if p.Time.IsZero() { // The leader has release 0.6.
 		return
 	}
 	if p.Time = p.Time.Add(-delay.Sure); !delay.Left.IsZero() {
-		p.Doubt, p.InBody = time.Since(delay.Left), delay.InBody
+		p.Doubt, p.InBody, p.Before = time.Since(delay.Left), delay.InBody, before
 	}
 }
 
@@ -113,8 +115,12 @@ func (s *Store) Expect(ctx context.Context, id bucket.ID, key string) (_ context
 			return
 		}
 		go func() {
+			var before *journal.Seen
+			if !delay.Left.IsZero() { // The view may be gone by the end of an election.
+				before = s.lately.seenBy(id, delay.Left)
+			}
 			a.position, a.err = s.arrive(id, key)
-			a.position.add(delay)
+			a.position.add(delay, before)
 			if close(a.answered); a.position.Queued != 0 {
 				s.keepTurn(ctx, id, a)
 			}

@@ -1,6 +1,7 @@
 package buckets
 
 import (
+	"errors"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/journal"
@@ -22,7 +23,7 @@ func (r *referee) judgeDelay(o *order, at position, t target, info bucket.Info) 
 	}
 	left := at.After - at.Doubt
 	if at.Term != r.term.id || left < 0 {
-		return false, errHeldUp
+		return false, r.judgeBeforeTerm(o, at.Before, t)
 	}
 	changed, err := r.changedAfter(o, t, left)
 	if err != nil || !changed {
@@ -36,6 +37,17 @@ func (r *referee) judgeDelay(o *order, at position, t target, info bucket.Info) 
 		return false, nil
 	}
 	return false, errHeldUp
+}
+
+// judgeBeforeTerm judges an order whose client may have left under another leader, when the bucket had some writes. Those may be nil.
+func (r *referee) judgeBeforeTerm(o *order, had *journal.Seen, t target) error {
+	if had == nil {
+		return errHeldUp
+	}
+	if _, err := r.judgeArrival(o, position{Seen: *had}, t, bucket.Info{}); !errors.Is(err, errOvertaken) {
+		return err
+	}
+	return errHeldUp
 }
 
 // changedAfter reports whether a target may have changed since some time in the leader's term.

@@ -173,3 +173,34 @@ func TestAWriteRanksByItsArrivalAmongThoseOfOtherSites(t *testing.T) {
 		}
 	}
 }
+
+func TestAnElectionRefusesOnlyTheHeldUpWritesWhoseKeysHaveChanged(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile []bucket.Change
+		answer    error
+		want      string
+	}{
+		"nothing":            {nil, nil, "late"},
+		"another key":        {[]bucket.Change{putOf("l", "later")}, nil, "late"},
+		"a put":              {[]bucket.Change{putOf("k", "later")}, s3err.Rebuilding, "later"},
+		"a put and a delete": {[]bucket.Change{putOf("k", "later"), bucket.Delete{Key: "k"}}, s3err.Rebuilding, ""},
+		"a traceless delete": {[]bucket.Change{bucket.Delete{Key: "k"}}, s3err.Rebuilding, ""},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, _ := start(t, 1, bucket.Settings{})
+			s.awaitFormat()
+			s.apply(putOf("earlier", ""))
+			time.Sleep(time.Second)
+			left := time.Now()
+			time.Sleep(time.Millisecond)
+			for _, change := range c.meanwhile {
+				s.apply(change)
+			}
+			s.elect()
+			time.Sleep(time.Second)
+			if err := s.arriveAfter(bucket.Delay{Left: left}, putOf("k", "late")); !errors.Is(err, c.answer) || s.etagOf("k") != c.want {
+				t.Errorf("the late write got %v, and the key has %q", err, s.etagOf("k"))
+			}
+		})
+	}
+}

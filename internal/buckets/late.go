@@ -140,6 +140,11 @@ func (r *referee) judge(o *order, at position, info bucket.Info) (earlier bool, 
 	if earlier, err := r.judgeDelay(o, at, t, info); earlier || err != nil {
 		return earlier, err
 	}
+	return r.judgeArrival(o, at, t, info)
+}
+
+// judgeArrival is judge for the changes that have arrived after a position.
+func (r *referee) judgeArrival(o *order, at position, t target, info bucket.Info) (earlier bool, err error) {
 	last, forgotten := r.term.marks.of(t.object())
 	last = last.with(r.drafted[t.object()])
 	if at.Term != r.term.id { // Every mark may be of a later arrival, and none is sure to be.

@@ -66,6 +66,7 @@ type Store struct {
 	sealing, creating lanes[struct{}]
 	// regained has the last finding of that type for each bucket.
 	regained sync.Map
+	lately   lately
 	// term is nil until this node first leads.
 	term atomic.Pointer[term]
 	// reading is the last of the leader's clock, or nil.
@@ -117,9 +118,10 @@ func New(cfg Config) *Store {
 // Run works until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	context.AfterFunc(ctx, s.end)
-	var pinning sync.WaitGroup
-	defer pinning.Wait()
-	pinning.Go(func() { s.content.Run(ctx) })
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { s.content.Run(ctx) })
+	loops.Go(func() { s.lately.run(ctx, s.Group) })
 	s.Group.WhileLeader(ctx, s.lead)
 }
 
