@@ -24,6 +24,9 @@ const (
 	deputyPatience = 3 * time.Second
 	// silentLooks is how often in a row a deputy must be found silent, which it is only a second after its last answer.
 	silentLooks = 10
+	// refusalPause is the least time that a node which can't serve takes to say so. A balancer needs up to a second more than
+	// the node to notice that, and meanwhile prefers the node, which has the fewest connections. A client has only three tries.
+	refusalPause = time.Second
 )
 
 func isRelayed(ctx context.Context) bool { return rpc.Caller(ctx).Role == trust.Node }
@@ -33,6 +36,7 @@ func (c Config) catchUpOrRelay(ctx context.Context, host string) error {
 	if isRelayed(ctx) {
 		return content.ExplainAdmission(c.CatchUp(ctx))
 	}
+	arrived := time.Now()
 	behind := func() bool { return !c.Group.KeepsUp() && len(c.deputies()) > 0 }
 	var refusal error
 	if !behind() {
@@ -49,6 +53,9 @@ func (c Config) catchUpOrRelay(ctx context.Context, host string) error {
 		return &s3.Relay{To: attended{to, func() bool { return rpc.HasLeft(ctx) }}, Served: func() { rpc.Authenticated(ctx, host) }}
 	} else if refusal == nil {
 		refusal = c.CatchUp(ctx)
+	}
+	if refusal != nil {
+		wait.Sleep(ctx, refusalPause-time.Since(arrived))
 	}
 	return content.ExplainAdmission(refusal)
 }
