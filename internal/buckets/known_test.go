@@ -20,7 +20,7 @@ import (
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-// These show limits of docs/promises.md. Each also has a case without the trigger.
+// These show limits of docs/promises.md, and bugs of docs/known-issues.md. Each also has a case without the trigger.
 
 // keeps reports whether the bucket, or else a restore point of a clash, has an object.
 func (s site) keeps(key string, data []byte) bool {
@@ -148,6 +148,75 @@ func TestKnownBugASiteThatCameBackCutOffIsHealthyAndThenRefusesS3(t *testing.T) 
 			a.Intercept(nil)
 			b.Intercept(nil)
 			a.await("k", "kept")
+		})
+	}
+}
+
+// A client's first try is refused. Its second goes into a cut and is given up, and the client writes the key again by another route.
+func TestKnownBugARefusedUploadThatIsGivenUpInASecondCutUndoesALaterWrite(t *testing.T) {
+	t.Parallel()
+	for name, settings := range map[string]bucket.Settings{"with versions": {Versioning: bucket.Enabled}, "without": {}} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, _ := start(t, 1, settings)
+			s.awaitFormat()
+			var err error
+			for range 2 {
+				time.Sleep(time.Second)
+				delay := bucket.Delay{Left: time.Now(), InBody: true}
+				time.Sleep(time.Second)
+				s.apply(putOf("k", "later"))
+				err = s.arriveAfter(delay, putOf("k", "given up"))
+			}
+			got := s.etagOf("k")
+			openbug.Report(t, settings.Versioning == bucket.Enabled, got != "later", "the key has %q, and the second try got %v", got, err)
+		})
+	}
+}
+
+// The write is held up for two seconds, which its date does not prove.
+func TestKnownBugAGivenUpWriteUndoesALaterOneThatHasYetToCross(t *testing.T) {
+	t.Parallel()
+	for name, crossed := range map[string]bool{"the later write has yet to cross": false, "it has crossed": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			a, m := start(t, 2, bucket.Settings{})
+			b := a.other(1)
+			a.awaitFormat()
+			b.Eventually("the bucket", func() bool { return b.head().Exists })
+			time.Sleep(10 * time.Second)
+			m.Cut(m.Sites[0], m.Sites[1])
+			left := time.Now()
+			time.Sleep(time.Second)
+			b.apply(putOf("k", "later"))
+			if time.Sleep(time.Second); crossed {
+				m.Heal()
+				a.Eventually("the later write", func() bool { return a.etagOf("k") == "later" })
+			}
+			err := a.arriveAfter(bucket.Delay{Left: left}, putOf("k", "given up"))
+			a.put("end", []byte("end"))
+			m.Heal()
+			b.await("end", "end")
+			got := b.etagOf("k")
+			openbug.Report(t, !crossed, got != "later", "the key has %q, and the given-up write got %v", got, err)
+		})
+	}
+}
+
+func TestKnownBugASiteThatCannotSwitchToASealLooksUpToDate(t *testing.T) {
+	t.Parallel()
+	for name, stuck := range map[string]bool{"it can't switch": true, "it can": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			a, _ := start(t, 2, bucket.Settings{})
+			b := a.other(1)
+			a.put("first", nil)
+			b.await("first", "")
+			time.Sleep(5 * time.Second) // The first restore point is made.
+			if stuck {
+				defer b.holdSeals()()
+			}
+			a.apply(putOf("k", "new"))
+			time.Sleep(time.Minute)
+			lag, got := a.lagOf(b), b.etagOf("k")
+			openbug.Report(t, stuck, lag == 0 && got != "new", "the site has %q, and counts as %v behind", got, lag)
 		})
 	}
 }

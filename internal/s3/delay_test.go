@@ -104,3 +104,35 @@ func TestARequestIsInDoubtOnlyIfItMayHaveBeenHeldUp(t *testing.T) {
 		})
 	}
 }
+
+// The store checks only a write that is in doubt against the later writes of its key.
+func TestKnownBugAWriteThatArrivesWithinASecondOfItsDateIsNotInDoubt(t *testing.T) {
+	for _, held := range []time.Duration{time.Second, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			store, connection, awaited := &delayStore{Memory: s3test.NewMemory(time.Now)}, &s3.Connection{}, time.Now()
+			handler := s3.NewHandler(s3.Config{Store: store, Keys: s3test.Keys, Connection: func(context.Context) (*s3.Connection, time.Time) {
+				return connection, awaited
+			}})
+			client := site{T: t, owner: s3test.Owner}
+			send := func(target string, held time.Duration) {
+				r := httptest.NewRequestWithContext(t.Context(), "PUT", "https://s3.example"+target, nil)
+				r.Header.Set("x-amz-content-sha256", "UNSIGNED-PAYLOAD")
+				client.sign(r, time.Now())
+				r.Header.Set("Content-Length", "0")
+				time.Sleep(held)
+				answer := httptest.NewRecorder()
+				if handler.ServeHTTP(answer, r); answer.Code != http.StatusOK {
+					t.Fatalf("the answer is %d %s", answer.Code, answer.Body)
+				}
+			}
+			send("/backups", 0)
+			send("/backups/k", held)
+			switch doubted := !store.last.Left.IsZero(); {
+			case held > time.Second && !doubted:
+				t.Errorf("a write that was held up for %v is not in doubt", held)
+			case held == time.Second && doubted:
+				t.Log("THE BUG DID NOT SHOW")
+			}
+		})
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/statecopy"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/openbug"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -156,6 +157,24 @@ func TestNodesThatCannotNameTheirStuckShardsCountAmongTheTwo(t *testing.T) {
 			if err := st.Copies.Settle(t.Context()); (err == nil) != settles {
 				t.Errorf("settling gave %v", err)
 			}
+		})
+	}
+}
+
+func TestKnownBugAPackThatOnlyOneNodesDisksTakeStopsAllChanges(t *testing.T) {
+	for name, working := range map[string]int64{"one node takes shards": 1, "two do": 2} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, st := startTracking(t, 5)
+			s.runRepair()
+			n, _ := s.write(1)
+			s.readOnly.Store(5 - working)
+			s.use(st, n)
+			time.Sleep(time.Minute)
+			s.set(4, "row", "another host's change")
+			err := st.Copies.Settle(t.Context())
+			openbug.Report(t, working == 1, err != nil, "settling gave %v", err)
+			s.readOnly.Store(3)
+			s.Eventually("a change to settle", func() bool { return st.Copies.Settle(t.Context()) == nil })
 		})
 	}
 }
