@@ -11,3 +11,5 @@
 **Test.** `TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade`.
 
 **Cost.** A cut-off site's clock that is behind leaves unlocked the backups that it dates before the policy.
+
+**Open again.** [The fix for a slow clock](slow-clock-escapes-a-locking-policy.md) undid this one, since the two cases can leave the same records. [The design](../policy-locks.md#bringing-a-snapshot-back) says why. `test/known/run admin/locking-policy-brings-back-older-forgotten` shows it.
