@@ -1,0 +1,1 @@
+../../known/agents/common.py
