@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,6 +15,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/record"
 
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
@@ -118,10 +121,53 @@ func startSample(t *testing.T, sample string) (w *world, note sampleNote) {
 
 // unapply leaves a stopped node its whole log and no state, as if a crash had undone the applying of every entry.
 func (w *world) unapply(n *mesh.Node) {
-	db, err := pebble.Open(filepath.Join(n.DataDir, "consensus"), &pebble.Options{ErrorIfNotExists: true, Logger: quiet{pebble.DefaultLogger}})
+	dir := filepath.Join(n.DataDir, "consensus")
+	written := w.everWritten(dir)
+	db, err := pebble.Open(dir, &pebble.Options{ErrorIfNotExists: true, Logger: quiet{pebble.DefaultLogger}})
 	w.check(err)
+	if _, cut := written[truncatedKey]; cut { // No crash undoes the applying of an entry but not its removal from the log.
+		kept, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte(entryPrefix)})
+		w.check(err)
+		kept.First()
+		first := string(kept.Key())
+		w.check(kept.Close())
+		for key, value := range written {
+			if strings.HasPrefix(key, entryPrefix) && key < first {
+				w.check(db.Set([]byte(key), value, pebble.NoSync))
+			}
+		}
+		w.check(db.Delete([]byte(truncatedKey), pebble.NoSync))
+	}
 	w.check(db.DeleteRange([]byte("\x00w"), []byte("\xff"), pebble.Sync)) // the state, and its digest
 	w.check(db.Close())
+}
+
+// Where package consensus keeps its log, and how far that has been cut.
+const entryPrefix, truncatedKey = "\x00l", "\x00t"
+
+// everWritten returns the last value that each key of a sample's database was given, even if it was then deleted.
+// A sample is so small that all of that is still in Pebble's first write-ahead log.
+func (w *world) everWritten(dir string) map[string][]byte {
+	wal, err := os.ReadFile(filepath.Join(dir, "000002.log"))
+	w.check(err)
+	written := map[string][]byte{}
+	for records := record.NewReader(bytes.NewReader(wal), 2); ; {
+		next, err := records.Next()
+		if err != nil {
+			return written // A killed node's log has no clean end.
+		}
+		batch, err := io.ReadAll(next)
+		if err != nil {
+			return written
+		}
+		for changes := batchrepr.Read(batch); len(changes) > 0; {
+			kind, key, value, _, err := changes.Next()
+			w.check(err)
+			if kind == pebble.InternalKeyKindSet {
+				written[string(key)] = value
+			}
+		}
+	}
 }
 
 type quiet struct{ pebble.Logger }

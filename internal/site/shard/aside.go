@@ -49,6 +49,7 @@ func SetAside(files vfs.FS, dir, aside string, move func(name string) error) err
 		registry[path] = was
 	}
 	first := files.PathJoin(dir, defaultDir)
+	followDataFolder(files, registry, dir)
 	if was, known := registry[first]; known && !mounted {
 		delete(registry, first)
 		if !was.Draining { // The node takes the empty folder for a new disk.

@@ -13,8 +13,15 @@ func (n *node) aside() string { return n.config.Dir + "/" + AsidePrefix + "1" }
 
 func (n *node) startAfresh() {
 	n.t.Helper()
+	check(n.t, n.Close())
+	n.setAside()
+}
+
+// setAside starts a closed node afresh.
+func (n *node) setAside() {
+	n.t.Helper()
 	files, dir := n.config.FS, n.config.Dir
-	check(n.t, errors.Join(n.Close(), files.MkdirAll(n.aside(), 0o700)))
+	check(n.t, files.MkdirAll(n.aside(), 0o700))
 	check(n.t, SetAside(files, dir, n.aside(), func(name string) error {
 		if err := files.Rename(dir+"/"+name, n.aside()+"/"+name); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -31,6 +38,18 @@ func TestANodeThatStartsAfreshKeepsTheDisksThatWereAdded(t *testing.T) {
 	n.startAfresh()
 	expect(t, "the added disk", n.stateOf("/disks/a"), Working)
 	expect(t, "the first disk", n.stateOf("/data/shards"), Working)
+}
+
+func TestANodeThatStartsAfreshInAMovedDataFolderHasItsFirstDisk(t *testing.T) {
+	n := start(t, vfs.NewMem())
+	n.put(10_000)
+	check(t, errors.Join(n.Close(), n.config.FS.Rename("/data", "/moved")))
+	n.config.Dir = "/moved"
+	n.setAside()
+	expect(t, "the first disk", n.stateOf("/moved/shards"), Working)
+	expect(t, "the disks", len(n.disks.all()), 1)
+	expect(t, "bytes that wait for a disk", n.flash.disk.live.Load(), 0)
+	n.expectAll()
 }
 
 func TestANodeThatStartsAfreshDoesNotGoBackToItsFirstDisk(t *testing.T) {

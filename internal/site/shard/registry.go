@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
@@ -108,12 +110,7 @@ func (reg *Registry) open() error {
 			reg.known[path] = registered{Data: reg.cfg.Dir, Mount: reg.cfg.Mounts[path], Unclaimed: !reg.cfg.Used}
 		}
 	}
-	for path, was := range maps.Clone(reg.known) {
-		if was.Data != reg.cfg.Dir && path == reg.fs.PathJoin(was.Data, defaultDir) { // It has moved with the data folder.
-			delete(reg.known, path)
-			reg.known[reg.defaultDisk()] = registered{Data: reg.cfg.Dir, Legacy: was.Legacy, Unclaimed: was.Unclaimed, Awaited: was.Awaited}
-		}
-	}
+	followDataFolder(reg.fs, reg.known, reg.cfg.Dir)
 	if _, err := disks[reg.defaultDisk()].fs.Stat(reg.defaultDisk()); err == nil || errors.Is(err, errHung) || len(reg.cfg.Disks) == 0 && len(reg.known) == 0 {
 		reg.given = append(reg.given, reg.defaultDisk())
 	}
@@ -134,6 +131,16 @@ func (reg *Registry) open() error {
 		}
 	}
 	return reg.save()
+}
+
+// followDataFolder renames the default disk if it has moved with the data folder, which is now dir.
+func followDataFolder(files vfs.FS, known map[string]registered, dir string) {
+	for path, was := range maps.Clone(known) {
+		if was.Data != dir && path == files.PathJoin(was.Data, defaultDir) {
+			delete(known, path)
+			known[files.PathJoin(dir, defaultDir)] = registered{Data: dir, Legacy: was.Legacy, Unclaimed: was.Unclaimed, Awaited: was.Awaited}
+		}
+	}
 }
 
 // add puts a folder to use. It makes and labels one that the node has never
