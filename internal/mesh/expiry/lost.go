@@ -33,9 +33,10 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 	}
 	c, resp := e.config.Catalog, &api.LostResponse{}
 	var counted catalog.Counted
+	var answered []string
 	if req.After == 0 {
 		var err error
-		if counted, err = e.survey(ctx, resp); err != nil {
+		if counted, answered, err = e.survey(ctx, resp); err != nil {
 			return nil, err
 		}
 		if e.config.Stranded != nil {
@@ -62,7 +63,7 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 				return known
 			})
 			e.noteHandovers(r, resp)
-			e.noteUnconfirmed(r, resp, counted)
+			e.noteUnconfirmed(r, resp, counted, answered)
 		}
 		for entry := range c.Snapshots.Unlisted(r, req.After) {
 			if !entry.Lost() {
@@ -112,12 +113,17 @@ func (e *Expiry) noteHandovers(r kv.Reader, resp *api.LostResponse) {
 }
 
 // noteUnconfirmed warns of snapshots that no member which counts has, and adds those of them that a running retired site has.
-func (e *Expiry) noteUnconfirmed(r kv.Reader, resp *api.LostResponse, counted catalog.Counted) {
+func (e *Expiry) noteUnconfirmed(r kv.Reader, resp *api.LostResponse, counted catalog.Counted, answered []string) {
 	c := e.config.Catalog
-	warn := func(site string) {
-		if resp.Incomplete == "" {
-			resp.Incomplete = fmt.Sprintf("site %s can't read all of its data; see `meshvault status --site %[1]s`", site)
+	warned := false
+	warn := func(site string) { // No other doubt hides this one, nor does this hide another.
+		if warned {
+			return
 		}
+		if warned = true; resp.Incomplete != "" {
+			resp.Incomplete += "; and "
+		}
+		resp.Incomplete += fmt.Sprintf("site %s can't read all of its data; see `meshvault status --site %[1]s`", site)
 	}
 	if !e.config.Gossip.Readable() {
 		warn(c.Site)
@@ -125,7 +131,11 @@ func (e *Expiry) noteUnconfirmed(r kv.Reader, resp *api.LostResponse, counted ca
 	note := func(entry *catalog.Entry) {
 		unconfirmed := len(entry.Sites) > 0 && !counted.Any(entry.Sites)
 		if unconfirmed {
-			warn(entry.Sites[0]) // The survey has named any that did not answer.
+			if i := slices.IndexFunc(entry.Sites, func(site string) bool { return slices.Contains(answered, site) }); i >= 0 {
+				warn(entry.Sites[i])
+			} else if resp.Incomplete == "" { // The survey has named any that did not answer.
+				warn(entry.Sites[0])
+			}
 		}
 		if unconfirmed && heldByAny(entry, resp.Running) && len(resp.Snapshots) < page {
 			resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot))
@@ -143,16 +153,16 @@ func heldByAny(entry *catalog.Entry, holders []string) bool {
 	return slices.ContainsFunc(entry.Holders, func(holder string) bool { return slices.Contains(holders, holder) })
 }
 
-// survey fetches the other sites' records, notes in resp what that has left open, and returns the sites that count.
-func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Counted, error) {
+// survey fetches the other sites' records, notes in resp what that has left open, and returns the sites that count and those that answered.
+func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Counted, []string, error) {
 	c, others := e.config.Catalog, e.others()
 	heard, err := e.level(ctx, others)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	contacts, err := e.config.Gossip.LeaderContacts(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var retired map[string]bool
 	ahead := map[string]time.Time{} // when each site last answered that had more records than have arrived
@@ -175,7 +185,7 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Co
 		}
 		switch {
 		case retired[site] && heard[i] == gossip.Partly:
-			return nil, rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records and bucket writes of %s, which is retired; keep that running if it is, and ask again", c.Site, site)
+			return nil, nil, rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records and bucket writes of %s, which is retired; keep that running if it is, and ask again", c.Site, site)
 		case retired[site] && heard[i] > gossip.Partly:
 			resp.Running = append(resp.Running, site)
 		case heard[i] <= gossip.Partly && (!retired[site] || unread):
@@ -186,7 +196,7 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Co
 		resp.Incomplete = fmt.Sprintf("site %s could not get the newest records of %s", c.Site, strings.Join(unheard, ", "))
 	}
 	resp.Incomplete = cmp.Or(e.unexplained(ctx, answered), resp.Incomplete)
-	return gossip.Confirmed(others, heard), nil
+	return gossip.Confirmed(others, heard), answered, nil
 }
 
 // level fetches the sites' records. One that answers over its link is never Silent,
