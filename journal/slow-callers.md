@@ -48,7 +48,7 @@ In tests, `budget.InOrder` makes every call of a host or an operator panic if it
 
 ## A wrong guess
 
-The old lines also kept the number of flows on a thin line small, which this design overlooked. See [what that broke](bugs/slow-restores-on-one-line-give-up.md), and the window that mends a part of it.
+The old lines also kept the number of flows on a thin line small, which this design overlooked. See [what that broke](bugs/slow-restores-on-one-line-give-up.md), and what mends it.
 
 ## S3
 

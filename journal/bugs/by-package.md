@@ -16,16 +16,28 @@
 
 ## internal/admin/audit
 
-- [`bucket open` left no entry in the audit log](bucket-open-is-not-audited.md)
 - [One search wrote an audit entry for each snapshot](find-flooded-the-audit-log.md)
 - [A site whose disks another program has filled lists nothing](full-disks-stop-every-listing.md)
 - [`host add` failed while the disks were full](full-disks-stop-host-add.md)
 - [A viewer read in the audit log the name of each file that was downloaded from the console](viewer-sees-file-names.md)
 
+## internal/admin/fleet
+
+- [`job run` started nothing once a host had been asked 64 times in half a minute](job-run-is-dropped-past-64-jobs.md)
+
+## internal/admin/jobs
+
+- [A job that was set at a site just after its rebuild was stored in plain text](job-at-a-rebuilt-site-is-not-sealed.md)
+- [If two versions of a disputed job had over 16 KiB of paths together, hosts saved only one](long-disputed-job-drops-one-side.md)
+
 ## internal/admin/membership
 
 - [A backup was confirmed although a first disk had no room for it](first-disk-has-no-room.md)
 - [A half upgraded site confirms backups that need its data folders](half-upgraded-site-needs-its-data-folders.md)
+
+## internal/admin/placement
+
+- [Repeating `placement set` after a retirement moved a host's data](repeated-rule-moves-data-after-a-retirement.md)
 
 ## internal/admin/usage
 
@@ -55,15 +67,25 @@
 - [S3 uploads that ended together at two sites each got the whole quota](uploads-at-two-sites-each-get-the-quota.md)
 - [`usage` leaves out a freed backup that another site took, with or without a quota](usage-omits-what-another-site-took.md)
 
+## internal/api
+
+- [`forget --path` took a fenced host's job below that path](forget-by-path-takes-a-fenced-job-below-it.md)
+- [`--path` took all or none of a fenced host's central job](forget-by-path-takes-all-of-a-fenced-central-job.md)
+- [`forget --path` took other hosts' snapshots of a central job](forget-by-path-takes-other-hosts-snapshots.md)
+
 ## internal/api/client
 
 - [Once the old machines of a rebuilt site are back, `forget` says at random that the site knows of no such snapshot](old-machines-answer-for-the-site.md)
+- [Three paused nodes cost a command 30 s at a site that served](paused-rack-costs-a-command-thirty-seconds.md)
 - [A refused `node recover` took ten seconds, and said that a node may repeat it](refused-recover-says-it-may-repeat.md)
+- [Six seconds of silence failed a dump that could have waited](short-silence-fails-a-dump.md)
+- [Restores behind one slow line gave up](slow-restores-on-one-line-give-up.md)
 - [`backup --wait-for` says that a snapshot is saved after its only site has lost it](wait-for-calls-a-lost-backup-saved.md)
 - [`--wait-for` gave up seconds after its own site went away](wait-for-ends-early.md)
 
 ## internal/buckets
 
+- [A write that was sent into a cut undid a later one](abandoned-put-replaced-a-later-one.md)
 - [Most objects that had arrived from a lost site got no restore point](arrived-objects-get-no-restore-point.md)
 - [`bucket open --before` showed a write from later in that second](before-with-a-fraction-shows-later-write.md)
 - [`report` said that a stopped site held a bucket which it never had](bucket-called-fine-though-a-site-lacks-it.md)
@@ -81,25 +103,38 @@
 - [The last objects that a site had room for got no restore point](full-site-names-no-arrived-objects.md)
 - [A site whose disks were quite full took 37,000 deletes and then no more](full-site-refuses-deletes-after-a-while.md)
 - [A site reported that it held a bucket of which it had no object](full-site-reports-itself-a-holder.md)
+- [A PUT that was given up at a stalled site beat a later one at another site](given-up-put-beat-another-sites.md)
 - [A bucket's hidden folder grew while it waited for a merge](hidden-folder-waits-for-a-merge.md)
 - [restic could not prune on a host that had filled a site](host-that-filled-a-site-cannot-lock.md)
 - [An interrupted `bucket revert` undoes later writes](interrupted-revert-undoes-later-writes.md)
 - [`TestAPanicFreesItsLaneAndFailsItsJobs` failed by chance](lane-test-raced-its-own-panic.md)
+- [A `bucket open` that was given up could take effect later](late-open-brought-a-bucket-back.md)
 - [A PUT that was given up brings back a key that its client has deleted](late-put-undoes-a-delete-of-nothing.md)
+- [A removal of a bucket that was given up undid a later CreateBucket](late-removal-undid-a-creation.md)
 - [A long clash never ended while both sites wrote](long-clash-never-ends-while-both-sites-write.md)
+- [A merge wrote deleted objects again, also over newer ones](merges-wrote-objects-again.md)
+- [MISSING and BEHIND left out writes that a site did not show](missing-and-behind-left-out-writes.md)
+- [A new keeper answered NoSuchBucket while a retired site handed the bucket over](new-keeper-denied-a-bucket-in-a-handover.md)
 - [Old machines said that they could be stopped while they alone had confirmed objects](old-machines-keep-last-bucket-writes.md)
 - [One lost object closed every restore point that had it](one-lost-object-closes-every-point.md)
 - [A site lost whole buckets if just one data folder survived](one-surviving-data-folder-loses-buckets.md)
+- [A former keeper went on serving an opened restore point](opened-point-was-served-outside-the-fence.md)
 - [A node that woke from a pause undid later, confirmed S3 writes](paused-node-undoes-later-s3-writes.md)
 - [PUTs under way at a node that was cut off waited up to a minute for their 503](put-waits-a-minute-at-a-cut-off-node.md)
 - [A site denied confirmed objects just after its rebuild](rebuilt-site-denies-objects-before-its-merge.md)
+- [The repeat of a refused PUT undid a later write](repeat-of-a-refused-put-undid-a-later-one.md)
 - [`report` called a lost bucket held at the site that was asked](report-calls-lost-bucket-fine.md)
 - [restic could not restore once its host was beyond its quota](restic-cannot-restore-beyond-the-quota.md)
 - [restic could not restore once small objects had filled its host's quota](restic-cannot-restore-just-under-the-quota.md)
 - [Restore points that were made apart stayed for ever](restore-points-made-apart-stay.md)
 - [A retired site never handed over its last writes to buckets](retired-site-keeps-last-bucket-writes.md)
+- [A site that kept a bucket again erased or denied its own writes, or waited for them without end](returning-keeper-erased-its-writes.md)
+- [A revert at a site that was behind reverted nothing](revert-at-a-lagging-site.md)
+- [A long revert beside writes did not end](revert-beside-writes-never-ended.md)
+- [A reverted bucket differed from its restore point in four small ways](revert-differed-from-its-point.md)
 - [A rolled-back site denied its objects once 16 other leaders had written](rolled-back-site-denies-objects-after-16-leaders.md)
 - [A slow copy could not succeed at a busy site](slow-copy-fails-at-a-busy-site.md)
+- [A slow upload got 503 on every try at a busy site](slow-upload-never-passed-a-busy-site.md)
 - [A small copy failed on slow disks](small-slow-copy-fails.md)
 - [A host got round its quota by leaving uploads unfinished](stalled-uploads-get-round-the-quota.md)
 - [When the leader stopped, S3 writes that were made got 503, and a conditional one then got 412 from itself](stopping-leader-fails-writes-that-were-made.md)
@@ -115,28 +150,37 @@
 ## internal/buckets/journal
 
 - [A data disk showed objects' keys and metadata](disk-shows-objects-keys.md)
+- [An upload that had lost a part kept garbage, and held up a drain](lost-part-holds-up-collection.md)
 - [When the leader stopped, S3 writes that were made got 503, and a conditional one then got 412 from itself](stopping-leader-fails-writes-that-were-made.md)
 
 ## internal/buckets/seals
 
 - [A bucket's hidden folder grew while it waited for a merge](hidden-folder-waits-for-a-merge.md)
+- ["Retired" had several definitions](retired-has-two-definitions.md)
 
 ## internal/buckets/tree
 
 - [An earlier write beat a later delete, and no clash was reported](later-delete-loses-without-a-clash.md)
 - [Lifting a legal hold brought back a version that another site had deleted](lifted-hold-brings-back-deleted-version.md)
 - [Lifting two locks at two sites deleted the version](locks-lifted-apart-delete-the-version.md)
-- [A lock made a merge bring deleted objects back under new version IDs](mixed-sites-bring-objects-back.md)
+- [A merge wrote deleted objects again, also over newer ones](merges-wrote-objects-again.md)
 - [A prune that ran while a link healed ruined a backup, with no clash](prune-across-a-heal-raises-no-clash.md)
 
 ## internal/cli
 
+- [Ambiguous lengths and dates ended data](age-limit-takes-months-for-minutes.md)
+- [A job's dump that the site had lost was blamed on the hook, and was not tried again](dump-that-the-site-lost-is-not-retried.md)
 - [A hangup makes `backup --stdin` save half a dump](hangup-saves-half-a-piped-dump.md)
+- [An interrupted `lock` or `forget` did not say that it had done a part](interrupted-lock-does-not-say-what-it-locked.md)
 - [`site retire` retired the site, and then exited 1](site-retire-exits-1-after-retiring.md)
 
 ## internal/cli/jobs
 
 - [A wildcard saves the recovery kit](wildcard-saves-the-recovery-kit.md)
+
+## internal/clock
+
+- [An agent went on in the time zone in which it had started](new-time-zone-is-ignored.md)
 
 ## internal/config
 
@@ -149,12 +193,17 @@
 
 ## internal/format/record
 
+- [A backup without root was filed under the wrong clone](clone-without-root-is-filed-under-the-original.md)
 - [Snapshots of a very long path made every listing huge](long-path-swells-listings.md)
 - [`restore-hosts` left out last night's job if another had run 256 times since](restore-hosts-busy-job-hides-other.md)
 - [`restore-hosts` leaves out a job that runs every night, and exits 0, if a later job names its paths and one more but excludes a part of them.](restore-hosts-drops-job-of-fewer-paths.md)
 - [One snapshot dated ahead made `restore-hosts` leave out the other jobs](restore-hosts-misled-by-clock.md)
 - [`restore-hosts` left out a job when a later one saved a folder inside it](restore-hosts-nested-job.md)
 - [`restore-hosts` leaves out a monthly job without the promised warning, once a policy has thinned the nightly one.](restore-hosts-silent-on-monthly-job.md)
+
+## internal/format/zstandard
+
+- [A `zstd` that hung at a sending site stopped its copies of compressed files for hours](hung-zstd-stops-copies.md)
 
 ## internal/front
 
@@ -184,13 +233,22 @@
 
 ## internal/host/agent
 
+- [Moving a window to an earlier time of day skipped a date](earlier-window-skips-a-date.md)
+- [A hook after that failed while the host's line was out was never told of](failed-hook-after-shows-as-saved.md)
+- [A job that got its first window started at the hour of its last run by hand](first-window-starts-a-job-by-day.md)
+- [A frozen or hung state folder stopped the whole agent](frozen-state-folder-stops-the-agent.md)
 - [A hook that hung cost its host every later night](hook-that-hangs.md)
+- [A change of the host's zone started its nightly jobs at once](new-zone-starts-a-job-by-day.md)
+- [A run that began while the state folder hung never took its lock](run-without-its-lock-runs-twice.md)
 - [A site that was behind gave a removed job back to an agent](site-behind-gives-a-removed-job-back.md)
+- [In a fleet's first night, hosts started in bunches](starts-bunch-up-in-a-first-night.md)
 - [A success of a job's old version hid that the agent refuses the new one](success-hides-a-refused-job.md)
+- [Some waits had no bound, or held what others needed](unbounded-waits.md)
 
 ## internal/host/backup
 
 - [A backup of an idle home folder marks itself busy](backup-of-home-marks-itself-busy.md)
+- [The packaged btrfs job saved a subvolume that was mounted below its folder as empty](btrfs-hook-leaves-out-mounted-subvolume.md)
 - [Each new btrfs snapshot stores again every folder that has a hard link](btrfs-snapshot-renumbers-hard-links.md)
 - [A mapped source hid a busy folder in silence](busy-live-folder-is-hidden-silently.md)
 - [A busy snapshot lacks files that existed throughout, with exit 0](busy-snapshot-lacks-files.md)
@@ -210,6 +268,7 @@
 - [A folder that is moved, made anew and deleted while the walk is in it raises an alarm](folder-moved-and-deleted-under-the-walk-raises-an-alarm.md)
 - [A folder that takes the name of one with an exclusion marker is missed](folder-moved-over-marked-one-is-missed.md)
 - [What was renamed during a backup was left out in silence](folder-renamed-during-backup.md)
+- [`forget --path` took other hosts' snapshots of a central job](forget-by-path-takes-other-hosts-snapshots.md)
 - [On FUSE, a file that replaced one of its size and time was missed](fuse-file-replaced-by-its-like-is-missed.md)
 - [A test on FUSE sometimes made two files that nothing tells apart](fuse-test-makes-twin-files.md)
 - [A file that was read during a slow `write` kept its old bytes in later snapshots](half-written-file-stays-cached.md)
@@ -217,6 +276,11 @@
 - [A moved file was left out for a saved one that had another name](hard-link-makes-a-move-partial.md)
 - [`TestOpenFoldersHoldNoLongTargets` failed by chance](heap-was-measured-while-workers-ran.md)
 - [The first rule about reads left out two kinds of moved file, and raised false alarms](hearing-of-reads-lost-files-and-raised-alarms.md)
+- [A job left out any small file that quoted a token, and the centre heard that all was saved](job-drops-a-file-that-quotes-a-token.md)
+- [A central job whose path was a symlink saved only the link, and the centre heard `saved`](job-path-that-is-a-symlink.md)
+- [A central job saved a profile whose lines had a prefix](job-saves-a-profile-quoted-with-a-prefix.md)
+- [A central job saved a profile that was written between its check and its reading](job-saves-a-profile-that-is-being-written.md)
+- [A central job saved a working profile whose credentials were one TOML string with `\r\n`](job-saves-a-profile-with-escaped-line-ends.md)
 - [A later sweep forgot that a folder had been swapped](later-sweep-forgets-a-swapped-folder.md)
 - [After a missed confirmation, `latest` is the earlier try and not the backup that the host was told of, with no warning of a sibling.](latest-is-unconfirmed-try.md)
 - [A listed name that could not be looked up was left out every night](listed-name-that-cannot-be-opened.md)
@@ -225,6 +289,7 @@
 - [An edit through a mapping is missed if the disk was busy with that page](mapped-edit-on-slow-disk-is-missed.md)
 - [On overlayfs, a file that is edited through a mapping is saved torn](mapped-file-torn-on-overlay-is-not-named.md)
 - [A mapped source hid part of another in silence](mapped-source-hides-another.md)
+- [A wildcard in a mapped snapshot passed over a mounted disk](mapped-wildcard-misses-a-mounted-disk.md)
 - [Nested folders with large attributes took a backup, dump and restore over 256 MB](memory-of-large-attributes.md)
 - [A backup of symlinks with long targets took over 256 MB](memory-of-long-symlinks.md)
 - [A repeated backup of hundreds of wide folders that are nested in each other takes over 256 MB](memory-of-nested-wide-folders.md)
@@ -245,6 +310,7 @@
 - [A rotation that keeps one log lost the newest](only-rotated-log-is-missed.md)
 - [One write in a container displaced a whole folder](overlay-copy-up-displaces-a-folder.md)
 - [A symlink or device that was named twice lost the data behind it](path-named-twice-loses-its-data.md)
+- [The packaged PostgreSQL hook left out a database that took no connections](postgresql-hook-leaves-out-closed-database.md)
 - [If a private folder's name is reused, a restore shows its files to everybody](private-files-saved-under-open-folder.md)
 - [A folder that is renamed during a backup costs its hard links their ACLs](renamed-folder-drops-acl-of-links.md)
 - [A folder that is replaced during a backup is saved in part, with exit 0](replaced-folder-is-saved-in-part.md)
@@ -257,6 +323,7 @@
 - [A saved file gives way to a new one with exit 0, or a backup exits 3 for nothing](saved-file-gives-way.md)
 - [The second look throws away a saved file that was rotated out of the backup](second-look-drops-a-saved-file.md)
 - [On FUSE, the second reading of a changed file comes from the kernel's cache](second-reading-hides-a-torn-file.md)
+- [Every backup of a snapshot of / was partial](snapshot-of-the-root-is-partial-for-its-own-mount.md)
 - [A source inside a folder with a marker brings its neighbours into the snapshot](source-below-marker-saves-its-neighbours.md)
 - [Sources in a swapped folder came from both versions](sources-in-a-swapped-folder-are-mixed.md)
 - [A backup carries the version that its cache knows, and not the last saved one](stale-cache-carries-an-older-version.md)
@@ -269,7 +336,9 @@
 - [The last copy of an unreadable file expires if its disk was missing the night before](unreadable-file-expires-after-empty-night.md)
 - [An unreadable file is not carried if the job's paths change that night](unreadable-file-not-carried-if-paths-change.md)
 - [`--verbose` did not name what a marker or `--one-file-system` left out](verbose-hides-what-is-left-out.md)
+- [A central job with a wildcard lost a disk that was not mounted](wildcard-job-loses-an-unmounted-disk.md)
 - [A wildcard saves the recovery kit](wildcard-saves-the-recovery-kit.md)
+- [A job's wildcard lost an unmounted disk behind a symlink or under `--map-path`](wildcard-still-loses-a-linked-or-mapped-disk.md)
 
 ## internal/host/browse
 
@@ -279,6 +348,10 @@
 
 - [A job that froze its files in a `before` script takes back what another job saved meanwhile, in `restore-hosts` and `latest:/PATH`.](frozen-job-hides-newer-files.md)
 - [After a failover, `latest` gives the day before from another dataset, although the host kept its cache and the clocks are right.](latest-path-is-earlier-dataset.md)
+
+## internal/host/choose
+
+- [`--latest` and `test-restore` took one machine of a cloned dataset](find-latest-searches-one-of-two-clones.md)
 
 ## internal/host/disk
 
@@ -309,7 +382,10 @@
 
 ## internal/host/fetch
 
+- [An export at a branch failed when one of its hosts backed up again](export-at-a-branch-fails-at-the-next-backup.md)
+- [A mount gave I/O errors for a snapshot that its site had dropped](mount-fails-once-a-copy-is-dropped.md)
 - [A restore or dump never asked a site again that was away once](restore-never-returns-to-a-site.md)
+- [A served disk failed a read just as its site came back](served-read-fails-as-its-site-returns.md)
 
 ## internal/host/filter
 
@@ -340,6 +416,7 @@
 
 - [`latest:/PATH` failed although a site in reach had the path](latest-path-misses-other-site.md)
 - [`latest` passed over an undeleted snapshot that was on its way](latest-skips-undeleted.md)
+- [`restore-hosts` gave a site up for the rest of its run](restore-hosts-never-returns-to-a-site.md)
 
 ## internal/host/links
 
@@ -483,6 +560,7 @@
 - [A full site never takes the snapshot that would make room if its files compress well, so it stays behind and the policy expires nothing at any site.](full-site-refuses-compressible-replacement.md)
 - [A full site showed a backlog of 32 KiB while it lacked 40 MB](full-site-understates-its-backlog.md)
 - [A snapshot waited for a site whose transfers hung, although a healthy site had it](hung-site-holds-up-snapshot.md)
+- [A `zstd` that hung at a sending site stopped its copies of compressed files for hours](hung-zstd-stops-copies.md)
 - [A cap for the same hours in another zone silently replaced the first](limit-zone-replaces.md)
 - [After its leader restarts, a site that takes no copies lets a second snapshot take the room of its own hosts.](new-leader-gives-away-the-kept-room.md)
 - [A node that was cut from its leader denied its site's data](node-cut-from-leader-denies-its-sites-data.md)
@@ -505,10 +583,12 @@
 ## internal/mesh/retention
 
 - [After an intended change in its second backup, a dataset never had a good snapshot again](accepted-rewrite-disarms-guard.md)
+- [A site without the data let the floor's trash go](branch-lets-the-floors-trash-go.md)
 - [When a wrong date came round, a policy expired the honest dailies made since](clock-ahead-collapses-dailies.md)
 - [Nightly backups at a cut-off site with a slow clock counted as one day](clock-behind-collapses-dailies.md)
 - [If all clocks jumped ahead, `--keep-within` expired recent imports](clock-jump-expires-imports.md)
 - [After one night of double the size, backups were no longer checked for rewriting](doubled-night-disarms-guard.md)
+- [Dry runs kept what would go](dry-runs-keep-what-will-go.md)
 - [A policy that was corrected during a cut was replaced by the earlier, shorter one](earlier-policy-wins-after-cut.md)
 - [A change of policy that failed over came back when the first site woke](failed-over-policy-change-returns.md)
 - [A floor that was turned on at a cut-off site stayed off](floor-turned-on-stays-off.md)
@@ -519,6 +599,7 @@
 - [A site that was filled by what a policy kept stayed full, and no site expired anything again](full-site-stops-expiry.md)
 - [During an upgrade a job expired nothing, and the report did not say so](half-upgrade-stops-a-jobs-expiry.md)
 - [Ransomware that a backup caught half way was never flagged](half-way-ransomware-unflagged.md)
+- [A hold on hosts let released snapshots go](hold-on-hosts-lets-released-snapshots-go.md)
 - [An import aged the backups of a job that had stopped](import-ages-a-stopped-job.md)
 - [Empty imported snapshots displaced the good ones](imports-escape-guard.md)
 - [An interrupted `policy floor --off` undid a later `--on`](interrupted-floor-off-beats-a-later-on.md)
@@ -536,13 +617,18 @@
 - [After an upgrade, a policy still expires every old snapshot of one long list for those of another, if the lists came from `find`.](old-find-lists-displace-each-other.md)
 - [After an upgrade, a policy expires every old snapshot of a long list for new backups that have none of its files.](old-list-gives-way-to-new-backup.md)
 - [After one old import every backup was flagged, and a real attack then displaced them all](one-import-flags-every-backup.md)
+- [Only the first keeper applied age limits](only-the-first-keeper-applies-limits.md)
 - [On a host with one unreadable file, flagged snapshots displaced the good ones](partial-host-unprotected.md)
 - [Of a policy that was changed at two sites while they were apart, the shorter version expires and frees what the longer one keeps.](policy-changed-apart-expires-during-cut.md)
 - [After a rebuild, a policy kept an undeleted snapshot on which a later one builds](policy-keeps-late-parent.md)
 - [A full site never takes the small snapshot that would replace a large one if the large one's last backup changed nothing](quiet-night-wedges-a-full-site.md)
+- [The steps after ransomware removed a legal hold](ransomware-steps-remove-a-legal-hold.md)
 - [When the site that runs the policies is rebuilt, it expires the last good import, which it had kept, for encrypted backups.](rebuild-expires-late-import.md)
 - [An empty backup at a site that did not know the dataset counted as good](rebuilt-site-misses-shrunken.md)
+- [Repeated holds jammed selections](repeated-holds-jam-selections.md)
+- ["Retired" had several definitions](retired-has-two-definitions.md)
 - [A policy, and a `forget` at a cut-off site that is retired before it returns, together empty a dataset, and all of its snapshots are freed.](retired-sites-forget-empties-dataset.md)
+- [A retirement ended a later machine's imports](retirement-ends-a-later-machines-imports.md)
 - [On a host that is always partial, a policy expired every snapshot with a small folder that became unreadable too](second-unreadable-folder-expires.md)
 - [Of two changes to one quota, link limit or zone that were made while sites were apart, one was dropped without a word](setting-changed-apart-is-dropped.md)
 - [Ransomware that worked slowly on files which never compressed, and left them looking edited or replaced, was not noticed, and a policy expired every good snapshot](slow-attack-keeps-name-and-header.md)
@@ -561,6 +647,7 @@
 - [If a job's newest snapshot is forgotten while a site catches up, the newest that is kept is fetched as mere history.](forgotten-newest-demotes-the-next.md)
 - [Tonight's snapshot waited behind the file lists of a backlog](fresh-waits-behind-plans.md)
 - [A site whose transfers hang held up the others' history](hung-site-holds-up-history.md)
+- [A `zstd` that hung at a sending site stopped its copies of compressed files for hours](hung-zstd-stops-copies.md)
 - [When the very newest snapshot was out of reach, the newest that could be had was fetched as history](newest-in-reach-comes-last.md)
 - [A newest snapshot waited for an older one on a slow link, although it had arrived over a fast one](newest-waits-for-slow-site.md)
 - [On a slow link a long file list was fetched again and again, and its snapshot never arrived](plan-never-arrives.md)
@@ -571,6 +658,11 @@
 - [After `seed import` has brought its trash, a rebuilt site goes on fetching that over the link, and stays unhealthy](seeded-trash-still-crosses-the-link.md)
 - [Small superseded snapshots went before the newest](superseded-snapshots-go-before-the-newest.md)
 - [A fast link that had carried nothing yet took nothing over from a very slow one](unused-fast-link-takes-nothing-over.md)
+
+## internal/mesh/surplus
+
+- [A branch dropped its copy while the only keeper had no spare](only-keeper-answers-without-a-spare.md)
+- [Some waits had no bound, or held what others needed](unbounded-waits.md)
 
 ## internal/mesh/wan
 
@@ -596,14 +688,18 @@
 ## internal/observe/report
 
 - [A bucket was "held at" sites that lacked its newest writes](bucket-held-at-sites-that-lag.md)
+- [A bucket hid a job that had never run](bucket-hides-a-job-that-never-ran.md)
 - [The console and the metrics counted copies at a site without a majority](console-counts-site-without-majority.md)
 - [The Hosts page was wrong in four ways](console-hosts.md)
 - [The console and the metrics missed `missing_copies` at a full site](console-ignores-full-site.md)
 - [Snapshots whose paths hold a date never expired, and nothing said so](dated-paths-never-expire.md)
 - [An ended failure could return when its site was retired](ended-failure-returns-after-a-quick-retirement.md)
+- [The evidence forgot a stopped dataset](evidence-forgets-a-stopped-dataset.md)
+- [The evidence counted missed nights for a job every 36 hours](evidence-misses-nights-of-a-job-every-36-hours.md)
 - [During an upgrade a job expired nothing, and the report did not say so](half-upgrade-stops-a-jobs-expiry.md)
 - [A job that was removed and later set again was never late](job-written-off-for-good.md)
 - [A stopped job was never late once another job's wildcard matched a new name](new-name-hides-stopped-job.md)
+- [An old expectation hid a job's missed nights](old-expectation-hides-a-jobs-missed-nights.md)
 - [A snapshot from before a rollback ended a later failure](old-snapshot-ends-failure-after-rollback.md)
 - [A host whose wildcard matched one more name for two backups is reported `late` for days afterwards, although it misses no backup.](passing-name-makes-host-late.md)
 - [A job that has stopped is no longer `late` once a policy has thinned the other job of its dataset.](policy-hides-stopped-job.md)
@@ -624,10 +720,12 @@
 - [A node that could not catch up showed the status, the metrics and the console's overviews to a revoked operator](revoked-operator-at-node-that-cannot-catch-up.md)
 - [It was called safe to stop a node, although backups would then fail](safe-to-stop-beside-a-failing-disk.md)
 - [`status` gave no answer while a site's transfers hung](status-waits-for-hung-replication.md)
+- [The check before a wipe counted on a copy that a branch was about to drop](wipe-check-counts-a-copy-that-will-be-dropped.md)
 
 ## internal/observe/testrestore
 
 - [The names of damaged files were shown to viewers, and lay unencrypted in every data folder](damage-leaks-file-names.md)
+- [A test restore took a dropped copy for lost data](test-restore-takes-a-dropped-copy-for-damage.md)
 
 ## internal/offline
 
@@ -635,6 +733,7 @@
 
 ## internal/redact
 
+- [What a failed hook said, with its file names, was in plain text in every node's data folder](failed-hook-puts-file-names-on-the-disks.md)
 - [A viewer read a host's file names in `report` and `snapshots`](viewer-reads-names-that-a-glob-matched.md)
 
 ## internal/rpc
@@ -644,16 +743,27 @@
 - [An interrupted `credential revoke`, `node drain` or `disk remove` undid a later command](interrupted-command-undoes-a-later-one.md)
 - [After a failover from a stalled site, the first try was committed late and became `latest`](late-first-try-beats-the-failover.md)
 - [A server's port could still be taken when `Serve` had returned](port-still-taken-after-serve.md)
+- [Test restores, and calls of `runs` during a cut, stopped backups and restores](reports-stop-backups.md)
 - [Over 150 kbit/s a catch-up lost contact through its own traffic, and sent its data several times](slow-catch-up-sends-thrice.md)
+- [A few dozen slow or frozen hosts stopped a whole site](slow-hosts-stop-the-site.md)
+- [Restores behind one slow line gave up](slow-restores-on-one-line-give-up.md)
+- [An S3 download that was read at a few kB a second was cut off after a minute](steady-slow-download-is-cut-off.md)
+- [Some waits had no bound, or held what others needed](unbounded-waits.md)
 
 ## internal/s3
 
+- [A write that was sent into a cut undid a later one](abandoned-put-replaced-a-later-one.md)
+- [One host's batch deletes cut off other hosts' uploads while memory was free](batch-deletes-cut-off-other-hosts-uploads.md)
 - [The buckets' `TestConformance` failed by chance](conformance-test-wrote-at-a-node-that-lagged.md)
+- [A copy of an object onto itself undid a confirmed PUT](copy-onto-itself-undid-a-put.md)
+- [A client whose clock was set right lost to its own earlier write](corrected-clock-made-a-write-lose.md)
 - [A node that lagged answered S3 with 503, though its site could serve](lagging-node-answers-s3-with-503.md)
+- [A connection's late first request hid the delay of its next](late-first-request-hid-the-next-delay.md)
 - [`mc mirror --preserve` exited 0 and copied nothing](mc-preserve-copies-nothing.md)
 - [A node that relayed a GET changed the case of its metadata's names](relayed-get-renames-metadata.md)
 - [`TestStalledClientIsDropped` failed by chance](s3-test-counted-before-its-handler-ended.md)
 - [The answer to a slow copy named no version](slow-copy-has-no-version-id.md)
+- [A few dozen slow or frozen hosts stopped a whole site](slow-hosts-stop-the-site.md)
 
 ## internal/site/consensus
 
@@ -690,6 +800,7 @@
 - [A backup or restore waits without end at a site whose storage has stalled, although another site is healthy.](stalled-site-is-never-left.md)
 - [An empty node hid what its site was waiting for](status-hides-the-remedy.md)
 - [`status` does not show the old machines that wait behind a rebuilt site's DNS names](status-omits-old-machines-behind-moved-names.md)
+- [Three nodes down stopped a site of seven or eight](three-down-stop-a-site-of-eight.md)
 - [Two `node drain` commands at the same moment leave a site with two nodes, and new backups with one spare](two-drains-at-once-leave-two-nodes.md)
 - [A site of three stopped for good when one node restarted while another was away](two-restarts-stop-a-site.md)
 - [Two tests fail on a machine with twenty times more work than cores](two-tests-fail-at-a-load-of-600.md)
@@ -719,13 +830,16 @@
 - [Two nodes that could not reach each other made the site rewrite its data without end](broken-link-rewrites-for-ever.md)
 - [A dead disk and two bad pages at different places halted a site that had every byte](dead-disk-and-two-rotten-pages-halt-the-site.md)
 - [A dead disk that was still listed kept damage elsewhere from being fetched again](dead-disk-kept-damage-from-being-fetched.md)
+- [A dead node of seven to eleven was never rebuilt, and could not be removed](dead-node-is-never-rebuilt.md)
 - [A disk's folder that goes while the node looks at it is made again, empty](disk-that-goes-during-a-look-is-made-again.md)
 - [A drain ended while unreadable packs needed the node's disk](drain-beside-dead-nodes.md)
 - [A drain ended before the node had read a disk that had returned](drain-ends-before-a-returning-disk-is-read.md)
+- [A drain that could not fit filled the site](drain-fills-the-site.md)
 - [A drained node took the last shards of a lost snapshot away](drained-node-takes-the-remains-away.md)
 - [A rollback of the data folders lost what a collection had rewritten](early-audit-stops-search-of-orphans.md)
 - [Equal nodes in equal racks filled unevenly](equal-nodes-in-racks-fill-unevenly.md)
 - [As a site filled, its newest backups went into one rack](filling-site-puts-backups-in-one-rack.md)
+- [A full data folder cost a backup its third copy](full-data-folder-costs-a-copy.md)
 - [A rollback loses older backups if the first nodes are short of room and the added ones start late](full-node-drops-shards-after-a-rollback.md)
 - [A full site never repaired a rotten shard](full-site-does-not-repair.md)
 - [A nearly full site did not refill a new disk, and then lost backups with a rack](full-site-never-refills-replaced-node.md)
@@ -746,6 +860,7 @@
 - [A site with a smaller node filled up with no forecast or alert](site-fills-with-no-forecast-or-alert.md)
 - [For a moment after a disk had gone, `status` counted its shards as spares](status-counts-a-disk-that-has-gone.md)
 - [A site of three refused backups after something else had filled one node's disk](stranger-on-one-disk-stopped-backups.md)
+- [Three nodes down stopped a site of seven or eight](three-down-stop-a-site-of-eight.md)
 
 ## internal/site/shard
 
@@ -790,6 +905,8 @@
 - [A lock was confirmed although no disk had it](lock-confirmed-with-no-copy-on-disks.md)
 - [A lock was confirmed although only one disk had it](lock-confirmed-with-one-copy-on-disks.md)
 - [The newest copies of a site's state could share a rack](newest-state-copies-share-a-rack.md)
+- [A backup was confirmed, and old shards were deleted, while the new shards were only on flash](shards-only-on-flash-counted-as-on-disks.md)
+- [Three full disks stopped every backup at a site of nine](three-full-disks-stop-a-large-site.md)
 - [A wrong clock could bring a site back to an earlier lineage](wrong-clock-brings-back-an-earlier-lineage.md)
 
 ## internal/site/statefile
@@ -834,13 +951,18 @@
 - [A full site freed its last copy of a job for one that was already forgotten](full-site-drops-last-copy-for-a-forgotten-one.md)
 - [A full site gave up its newest copies of a job, and kept only the first](full-site-keeps-only-the-first-backup.md)
 - [A site that was filled by what a policy kept stayed full, and no site expired anything again](full-site-stops-expiry.md)
+- [Three gaps in holds by reason](gaps-in-holds-by-reason.md)
 - [Two healthy sites listed different snapshots for ever](half-read-catalog-hides-snapshots-for-ever.md)
 - [A site was unhealthy for a snapshot in the trash that it had never had](held-on-its-way-counts-as-lost.md)
 - [A site that had restarted refused every hold and undelete while another site was away](hold-refused-at-restarted-site.md)
 - [Removing a large locking policy left a cut-off site's backups unlocked](large-removed-policy-locks-no-late-backup.md)
 - [A lock that was taken off again after a rollback locked older backups](lock-taken-off-twice-locks-after-a-rollback.md)
 - [A snapshot that a lock had undeleted did not get its seven days](lock-undeletes-without-reprieve.md)
+- [A locked snapshot that was damaged at two sites kept a third rebuilding](locked-lost-snapshot-keeps-a-site-rebuilding.md)
 - [A policy locked what a cut-off site had made and forgotten before it](locking-policy-brings-back-older-forgotten.md)
+- [After a large `forget`, `trash` listed snapshots twice](long-trash-lists-snapshots-twice.md)
+- [A site that had lost a copy from outside a fence freed nothing](lost-copy-outside-a-fence-stops-collection.md)
+- [A site that had lost trash from outside a fence stayed unhealthy](lost-trash-outside-a-fence-keeps-a-site-unhealthy.md)
 - [A missed confirmation made two snapshots that were called siblings](missed-confirmation-makes-siblings.md)
 - [After all sites were rolled back, a new site's records left a dataset with no snapshot](newcomer-takes-last-snapshot.md)
 - [The old machines of a rebuilt site say to stop them for good while they have the last copy, if a destroyed site had one too](old-machines-count-on-a-destroyed-site.md)
@@ -873,7 +995,7 @@
 - [A rolled-back site gave old snapshots a lock that they never had](rollback-relocks-under-a-raised-longest-lock.md)
 - [A locking policy at a rolled-back site missed the other site's backups from a cut](rolled-back-site-locks-no-newcomer.md)
 - [An expired snapshot was freed under a running guest](served-snapshot-freed-under-its-guest.md)
-- [A slow clock let a cut-off site's backups escape a locking policy](slow-clock-escapes-a-locking-policy.md)
+- [A slow clock let a backup escape a locking policy](slow-clock-escapes-a-locking-policy.md)
 - [A forgotten snapshot came back after a rebuild had been cut short](stand-in-life-undoes-a-forget.md)
 - [A retired site lost its trash when it was taken back](taken-back-site-loses-its-trash.md)
 - [A snapshot that was undeleted after the next backup was called its sibling](undelete-invents-siblings.md)
@@ -892,6 +1014,7 @@
 - [Two followers that could not reach each other stopped all collection](broken-link-stops-gc.md)
 - [A bucket that was in use kept the remains of lost packs, so a drain never ended](busy-bucket-keeps-remains-and-stops-drain.md)
 - [A collection could copy one chunk twice](collection-copied-a-chunk-twice.md)
+- [A drain waited for the next collection](drain-waits-for-needless-remains.md)
 - [A node that took no shards counted as full](draining-node-lets-gc-ignore-pins.md)
 - [At a full site, collection fills the last room and the reserve with other sites' file lists, and then frees nothing whatever is forgotten.](file-lists-wedge-a-full-site.md)
 - [`gc` at a site that takes no copies fills the room of its own hosts with the file lists of forgotten snapshots that it never had.](forgotten-file-lists-take-the-last-room.md)
@@ -911,6 +1034,7 @@
 - [A brief backup that was interrupted went unrecorded](interrupted-backup-goes-unrecorded.md)
 - [A renewal that crossed its backup's commit stopped all collection for half a minute](late-renewal-stops-collection.md)
 - [A test of a full site failed when a write had stalled](late-shard-takes-a-tiny-reserve.md)
+- [A site that had lost a copy from outside a fence freed nothing](lost-copy-outside-a-fence-stops-collection.md)
 - [While a snapshot's file list was lost, a site freed no data of its host, not even of later backups](lost-locked-snapshot-keeps-garbage.md)
 - [One snapshot whose file list was lost stopped all freeing of space](lost-manifest-stops-collection.md)
 - [While one snapshot's file list is lost at every site, a site frees none of the packs whose users it can't tell.](lost-manifest-stops-upgraded-site.md)
@@ -943,6 +1067,7 @@
 - [After one old import every backup was flagged, and a real attack then displaced them all](one-import-flags-every-backup.md)
 - [A partial backup lowered the bar for the next](partial-night-lowers-the-bar.md)
 - [If the paths of a job have a wildcard, one new name beside them keeps ransomware from being flagged, and `restore-hosts` calls the result `restored`.](ransom-note-makes-new-job.md)
+- [Ransomware that renamed a job's sources got no flag at a site that is no keeper](ransomware-at-a-non-keeper-is-not-flagged.md)
 - [When the site that runs the policies is rebuilt, it expires the last good import, which it had kept, for encrypted backups.](rebuild-expires-late-import.md)
 - [An empty backup at a site that did not know the dataset counted as good](rebuilt-site-misses-shrunken.md)
 - [A backup that could not be compared counted as good](uncompared-ransomware-passes-for-judged.md)
@@ -955,7 +1080,9 @@
 - [A commit waited a minute if its own node's first disk hung](commit-hangs-on-its-own-nodes-stalled-first-disk.md)
 - [A backup that began just after two nodes had failed was confirmed with no spare](confirmed-on-silent-nodes.md)
 - [A cut-off site read all reused data at each commit](cut-off-site-reads-all-that-it-reuses.md)
+- [Deletes at several nodes at once took the room to restart](deletes-at-once-take-the-room-to-restart.md)
 - [Once its added disks are removed, a healthy site confirms no backup](drained-disks-stop-a-healthy-site.md)
+- [A backup was confirmed although a first disk had no room for it](first-disk-has-no-room.md)
 - [A site whose disks another program has filled lists nothing](full-disks-stop-every-listing.md)
 - [A lone site confirmed a large backup on rotten data](lone-site-confirms-much-on-rot.md)
 - [A long backup was confirmed on rot in packs that were newer than its start](long-backup-confirmed-on-rot-in-newer-packs.md)
@@ -969,6 +1096,10 @@
 ## internal/snapshots/ondisks
 
 - [A late disk's copy of confirmed S3 writes was deleted](copy-with-only-bucket-writes-is-deleted.md)
+
+## internal/timetable
+
+- [A job started an hour before its window when the clocks went forward](job-starts-before-its-window-when-clocks-go-forward.md)
 
 ## internal/trust
 
@@ -1023,6 +1154,7 @@
 - [`check --from` passed over a damaged backup from before a rebuild](check-of-rebuilt-disks-hides-damaged-backup.md)
 - [A site came back healthy from a damaged copy of its catalog](damaged-catalog-comes-back-healthy.md)
 - [`disk remove` deleted the only record of a backup](disk-remove-deletes-the-only-catalog.md)
+- [A drain called a node empty that had the only copy of a backup](drain-calls-a-node-with-only-copies-empty.md)
 - [A drain waited for a lost pack's remains without saying why](drain-waits-without-saying-why.md)
 - [A backup was confirmed although a first disk had no room for it](first-disk-has-no-room.md)
 - [A rebuilt site was healthy beside the only copy of a backup that it had heard of](healthy-beside-only-copy-of-a-heard-backup.md)
@@ -1030,19 +1162,25 @@
 - [One node without `--disk` let a site confirm what no disk had](one-node-without-disks-confirms-for-all.md)
 - [With a rotten page in every pack and a disk missing, a site read nothing](rot-beside-missing-disk-refuses-every-read.md)
 - [Rot in a node's map of its shards left it checking its disk for ever](rotten-shard-map-keeps-node-checking.md)
+- [`site lost` said nothing of backups that only a kept copy of the catalog lists](site-lost-ignores-a-kept-copy-of-the-catalog.md)
 - [A rebuilt site was healthy beside the only copy of a backup](status-offers-to-delete-only-copy.md)
+- [The check before a wipe passed while the disks had an only copy](wipe-check-ignores-backups-from-before-a-rebuild.md)
+- [The check before a wipe passed while a site restarted](wipe-check-passes-while-a-site-restarts.md)
 
 ## test/e2e
 
 - [A node that was added as the runbook says became a rack of its own](added-node-is-a-rack-of-its-own.md)
 - [An added site was healthy while it was empty](added-site-healthy-while-empty.md)
 - [`after` dies half way if the reader of the backup's output has left](after-dies-of-closed-pipe.md)
+- [An agent whose profile was replaced went on as the old host, while its runs saved as the new one](agent-keeps-its-old-name.md)
+- [The manual's line for an archive of all jobs took one job of a fenced host](archive-recipe-leaves-out-a-fenced-hosts-jobs.md)
 - [Slow ransomware that renames files which never compressed, at a pace that is usual for the job, is not noticed, and a policy expires every good snapshot](attack-looks-like-rotation.md)
 - [A large backup can be confirmed on top of silent rot](backup-confirmed-on-silent-rot.md)
 - [`--before` with a printed time chose the wrong snapshot when summer time ended](before-misreads-the-repeated-hour.md)
 - [The first fixes to `restore-hosts` took more for deleted than was](catch-up-deletes-too-much.md)
 - [A catch-up past a partial backup kept deleted files for good](catch-up-past-a-partial-night-mixes-nights.md)
 - [`check` said that every snapshot is whole after it had found damage in the trash](check-passes-damaged-trash.md)
+- [With `--path`, commands on many hosts left out the fenced ones](choice-by-path-leaves-out-fenced-hosts.md)
 - [A mistyped address of the console gave raw S3 XML](console-answers-a-wrong-address-with-xml.md)
 - [The backlog toward a dead site showed as none](console-backlog-to-dead-site.md)
 - [The file browser misdescribed folders, modes and files](console-browse.md)
@@ -1053,6 +1191,7 @@
 - [A sign-out at a node without a majority was undone by a restart](console-sign-out-undone.md)
 - [The names of damaged files were shown to viewers, and lay unencrypted in every data folder](damage-leaks-file-names.md)
 - [Damage to a snapshot in the trash was never mended](damaged-trash-never-mended.md)
+- [A change of the default rule lifted a fence that a host remembered](default-rule-lifts-a-lost-fence.md)
 - [`restore ID:/etc --target / --delete` deleted everything in `/`](delete-empties-the-root-folder.md)
 - [`restore --delete` empties a folder on a disk that the backup never saw, if the job names a folder below the mount point.](delete-enters-disk-above-the-source.md)
 - [`restore --delete` empties a folder on a disk that the backup never saw, if a symlink leads there.](delete-enters-disk-behind-a-symlink.md)
@@ -1061,6 +1200,7 @@
 - [Where names ignore case, `restore --delete` removed files that the backup had excluded](delete-removes-folder-in-other-case.md)
 - [`restore --delete` on a host deletes nothing in a folder of a disk that was backed up from a container](delete-spares-folder-saved-as-volume.md)
 - [`diff` says that nothing changed in what neither backup could read](diff-hides-what-both-backups-missed.md)
+- [A site's disks listed the copies that it had dropped](disks-list-dropped-copies-as-damaged.md)
 - [A displaced file was said to be missing](displaced-path-is-said-to-be-missing.md)
 - [A job's command ran in another folder than its scripts](dump-command-runs-in-another-folder.md)
 - [A `dump --target` that failed emptied the file behind a symlink](dump-empties-file-behind-link.md)
@@ -1071,11 +1211,19 @@
 - [A replaced machine that comes up with an empty data folder takes its name back, and its replacement is refused from then on](emptied-old-machine-takes-its-name-back.md)
 - [An empty site never formed once its first node had been replaced](emptied-site-never-forms-after-replace.md)
 - [Empty founders started a grown site afresh](empty-founders-reset-a-grown-site.md)
+- [`export --host` failed while one of two keepers was down](export-fails-while-one-keeper-is-down.md)
+- [What a failed hook said, with its file names, was in plain text in every node's data folder](failed-hook-puts-file-names-on-the-disks.md)
+- [`restore-hosts` brought back a fenced host's deleted folder after a failover](fenced-hosts-deleted-source-comes-back.md)
 - [find -i says that a file is not in the latest snapshot, having searched an older job that lacks it](find-any-case-misses-closer-job.md)
 - [`find -i -s latest /PATH` says "no match" for a file that it finds under its exact name, if another dataset of the host ran last.](find-any-case-searches-other-dataset.md)
 - [`find -s latest '/{home,srv}/NAME'` says "no match" for a file that it finds under `/home/NAME`, if another dataset of the host ran last.](find-braces-search-other-dataset.md)
+- [`find --trash` did not go to a keeper](find-in-the-trash-stays-at-a-share.md)
 - [`find -s latest` says "no match" for a path that `ls latest` shows, if another dataset of the host ran last.](find-latest-searches-other-dataset.md)
 - [`node remove --force` took a site of three down to one node](forced-remove-leaves-one-node.md)
+- [`forget --path` took a fenced host's job below that path](forget-by-path-takes-a-fenced-job-below-it.md)
+- [`--path` took all or none of a fenced host's central job](forget-by-path-takes-all-of-a-fenced-central-job.md)
+- [With one keeper down, `forget --path` took all of a fenced host's jobs](forget-by-path-takes-other-jobs.md)
+- [`forget --latest 1` at a lagging site ended the snapshot before the newest](forget-latest-at-a-lagging-site-ends-the-good-one.md)
 - [A frozen copy of a bind-mounted folder passes for what lies under the mount point, so `latest` refuses it and `--delete` deletes nothing.](frozen-copy-of-bound-folder-is-no-disk.md)
 - [`latest` fails, and `restore-hosts` brings deleted files back, if an earlier job saved a frozen copy of a folder that is a symlink](frozen-copy-of-linked-folder-is-a-disk.md)
 - [A job that froze its files in a `before` script takes back what another job saved meanwhile, in `restore-hosts` and `latest:/PATH`.](frozen-job-hides-newer-files.md)
@@ -1084,6 +1232,8 @@
 - [A hold on hosts exited 0 at a cut-off site](hold-on-hosts-exits-0-at-a-cut-off-site.md)
 - [A site that had restarted refused every hold and undelete while another site was away](hold-refused-at-restarted-site.md)
 - [A hook that hung cost its host every later night](hook-that-hangs.md)
+- [A hook failed if `/tmp` was full, and lost what it wrote to `/dev/stderr`](hooks-wrote-to-a-file.md)
+- [A host never learnt a new fence once it had heard of a change that was then lost](host-keeps-its-old-fence-for-ever.md)
 - [For up to a month after `site add`, hosts can neither restore from the new site nor fail over to it](hosts-never-try-an-added-site.md)
 - [import-restic gave every file the default ACL of its scratch folder](import-restic-adds-scratch-acl.md)
 - [import-restic gives every file the `chattr` flags of its scratch folder, so that restored files are marked as not to be dumped.](import-restic-adds-scratch-flags.md)
@@ -1098,10 +1248,13 @@
 - [`TestHistoryIsImportedAfterNewerBackupsInAnyOrder` failed by chance](import-test-raced-the-verdicts.md)
 - [After import-restic, `restore-hosts` and `latest:/PATH` leave out files that one job saved, with exit 0 and no warning, if a later job excluded them.](imported-job-passes-for-whole.md)
 - [Empty imported snapshots displaced the good ones](imports-escape-guard.md)
+- [Imports never joined a central job's history](imports-never-join-a-central-job.md)
+- [Imports of single folders all joined a central job with a wildcard](imports-of-single-folders-join-a-wildcard-job.md)
 - [`restore --include '*.pdf'` exits 0 and says "verified" without a word about a folder that the backup could not read.](include-silent-on-unread-folder.md)
 - [`job run --wait` exited 0 although the job failed on a copy of the host](job-run-hears-one-clone.md)
 - [The kit knew only the founding nodes](kit-never-learns-added-nodes.md)
 - [`latest` gave the earlier sibling although the host kept its cache](latest-earlier-sibling.md)
+- [`latest:/srv` gave only a part once a central job had been narrowed](latest-path-gives-part-of-a-narrowed-job.md)
 - [`latest:/home` restored an older snapshot, with deleted folders, if two datasets name `/home/*`](latest-path-goes-back-between-wildcard-jobs.md)
 - [After a failover, `latest` gives the day before from another dataset, although the host kept its cache and the clocks are right.](latest-path-is-earlier-dataset.md)
 - [`latest:/home` restores only the corner that a later job saves, with exit 0 and no warning, if the main job names `/home/*`.](latest-path-misses-wildcard-job.md)
@@ -1115,6 +1268,8 @@
 - [`dump latest PATH` gives a deleted file from a job that stopped years ago, with exit 0 and no word of today's snapshot.](latest-path-revives-stopped-job.md)
 - [`latest:/home` restores an old dataset's copy with exit 0, although last night's job of another dataset has all of `/home`.](latest-path-skips-job-of-same-dataset.md)
 - [`latest:/PATH` chose a job that lacked a file, without a word, if both jobs excluded something in that folder](latest-path-with-two-excluding-jobs.md)
+- [Selections passed over what was on its way to the site](lock-at-a-lagging-site-takes-an-old-snapshot.md)
+- [`lock --latest 1` locked only a snapshot that never came](lock-latest-takes-a-snapshot-that-never-comes.md)
 - [A snapshot in one site's long trash was lost once each site had been rebuilt in turn](long-trash-lost-after-rebuilds.md)
 - [Hosts kept a change of their job that was lost with a site](lost-change-stays-on-hosts.md)
 - [A node that had lost its data folder made the folder of a disk that was not mounted](lost-data-folder-makes-unmounted-disk.md)
@@ -1122,11 +1277,14 @@
 - [A mount's `latest` was an old snapshot, with no warning](mount-gives-an-old-latest-in-silence.md)
 - [While a rebuilt site waits for `node recover`, `status` says that its running nodes are down, and shows their old addresses](moved-nodes-are-called-down.md)
 - [Files in a newly mounted image were saved with the bytes of another image's files](new-folder-takes-bytes-of-another-disk.md)
+- [New readers kept a surplus copy from being dropped](new-readers-keep-a-surplus-copy.md)
 - [A node that was revoked before an upgrade left what its administrators had issued](node-revoked-before-upgrade-leaves-operators.md)
 - [Once the old machines of a rebuilt site are back, `forget` says at random that the site knows of no such snapshot](old-machines-answer-for-the-site.md)
 - [Once the old machines of a rebuilt site are back, about half of the dumps of a host that has renewed its credential fail](old-machines-break-hosts-backups.md)
 - [A rebuilt site's old machines say that other sites have all their snapshots while they hold the only copy of one in the trash](old-machines-dismissed-with-only-trash.md)
 - [A rebuilt site's old machines took `forget` and refused `undelete`, and an `undelete` elsewhere failed although the snapshot then arrived](old-machines-forget-but-do-not-undelete.md)
+- [Old machines handed over nothing while the second keeper was gone](old-machines-hand-over-nothing-while-the-other-keeper-is-gone.md)
+- [The old machines of the only keeper handed over nothing](old-machines-of-the-only-keeper-hand-over-nothing.md)
 - [When the old machines of a rebuilt site came back on, backups that were confirmed there were not copied, while every site said healthy](old-machines-return-beside-rebuilt-site.md)
 - [Once the old machines of a rebuilt site are back, commands such as `disk add` go to them or to the new ones at random, and exit 0](old-machines-take-operators-commands.md)
 - [The program of release 0.5 took a site's share for all snapshots](old-program-takes-a-share-for-all.md)
@@ -1136,12 +1294,15 @@
 - [A policy and a forget at a cut-off site together emptied a dataset](policy-and-forget-empty-dataset.md)
 - [A policy that was changed at an old site and at an upgraded one lost the old site's change](policy-changed-during-upgrade-is-dropped.md)
 - [A policy that is lengthened or removed at a site that has yet to be upgraded is dropped without a word, and the snapshots that it would keep expire](policy-changed-mid-upgrade-is-dropped.md)
+- [The packaged PostgreSQL hook left out a database that took no connections](postgresql-hook-leaves-out-closed-database.md)
 - [After a power cut, one dead node of five kept the whole site down](power-cut-waits-for-every-voter.md)
 - [A backup over its quota was saved when run again after a change of leader](quota-forgotten-at-change-of-leader.md)
 - [Sites whose clocks differ by over a night each granted a whole quota](quota-once-for-each-clock.md)
 - [A backup that one site refused for its quota was saved by the next](quota-passed-at-a-second-site.md)
+- [While its keepers were away, a host with a quota could back up at no other site](quota-refuses-a-failover-to-a-non-keeper.md)
 - [While a site rebuilds, it refuses the nightly backup of every host that is larger than its quota, although the host has changed nothing](quota-refuses-hosts-of-rebuilding-site.md)
 - [A host got its night's quota back when its snapshot was freed](quota-returns-when-snapshot-is-freed.md)
+- [Ransomware that renamed a job's sources got no flag at a site that is no keeper](ransomware-at-a-non-keeper-is-not-flagged.md)
 - [`kit rebuild-site` wrote folders under the wrong names for a site that had removed a node, and the nodes refused their own data](rebuild-site-renumbers-nodes.md)
 - [A restore over very many immutable files with hard links left copies in place of links, and took the lock from their other names](relock-breaks-hard-links.md)
 - [`node replace` dropped a node's rack](replace-forgets-the-rack.md)
@@ -1156,6 +1317,7 @@
 - [For eight days after a job loses one path, `restore-hosts` mixes deleted files into the folders that its newest snapshot has whole, and exits 0.](restore-hosts-brings-back-deleted.md)
 - [restore-hosts --delete cannot catch up once a folder has become a file inside an older job's source](restore-hosts-cannot-replace-folder.md)
 - [Repeating `restore-hosts` left a mixture of two nights](restore-hosts-catch-up-mixes-two-nights.md)
+- [`restore-hosts` deleted the files of a path that a central job no longer named](restore-hosts-deletes-a-dropped-path.md)
 - [`restore-hosts --delete` deletes all the files of a job that it has just restored, and exits 0, if a later job saw an empty folder of the same name under their mount point.](restore-hosts-deletes-disk-for-stray-folder.md)
 - [`restore-hosts --delete --verify` deletes all that it has just restored of a job behind a symlink, and says `restored` with exit 0.](restore-hosts-deletes-job-behind-link.md)
 - [A second `restore-hosts --delete` deletes the recovered files of a job whose only site has gone since, and exits 0.](restore-hosts-deletes-last-copy.md)
@@ -1197,14 +1359,18 @@
 - [A retirement ended the backups of a new machine of that name](retirement-ends-a-new-machines-backups.md)
 - [If a rebuilt site keeps one of its addresses, its returning old machines set their data aside, and the backups that only they have are never copied](reused-address-strands-old-machines.md)
 - [A node that could not catch up showed the status, the metrics and the console's overviews to a revoked operator](revoked-operator-at-node-that-cannot-catch-up.md)
+- [A test of rot failed by chance, and the commit was not to blame](rot-test-failed-by-chance.md)
+- [`runs` listed one run as both saved and running](run-is-listed-twice-during-its-hook-after.md)
 - [With `--config` and `--exclude-file <(command)`, only the first job leaves anything out, and the backup exits 0.](second-job-loses-piped-excludes.md)
 - [`seed export` for a destroyed site writes empty disks, and says that they hold what the site lacks](seed-export-for-destroyed-site-is-empty.md)
 - [`seed export` at a rebuilding site wrote empty disks](seed-export-from-rebuilding-site.md)
 - [`seed export --all` says that the disks hold what a destroyed site lacks, but the site stays unhealthy until its trash has crossed the link](seed-export-leaves-out-the-trash.md)
 - [`seed export` leaves out, without a warning, the snapshots that its own site has yet to fetch](seed-export-omits-what-its-site-lacks.md)
+- [`seed export` said for ever that full disks lacked snapshots](seed-export-sends-the-operator-back-and-forth.md)
 - [A repeated `seed export` trusted a volume that was cut short](seed-export-trusts-cut-volume.md)
 - [Collection freed what one seed disk had brought before the next came](seed-freed-between-disks.md)
 - [`seed import` without `--site` gave the disks to the profile's first site](seed-import-ignores-the-label.md)
+- [`seed import` took an archive of a fenced host into a site outside](seed-import-takes-an-archive-past-a-fence.md)
 - [Of two changes to one quota, link limit or zone that were made while sites were apart, one was dropped without a word](setting-changed-apart-is-dropped.md)
 - [SIGQUIT skipped the `after` script](sigquit-skips-the-after-script.md)
 - [A site that was behind gave a removed job back to an agent](site-behind-gives-a-removed-job-back.md)
@@ -1223,6 +1389,7 @@
 - [Unpacking the archive of a dump gives a private folder above it to root, with mode 755.](tar-resets-made-up-folder.md)
 - [A test imported a disk at a site that had yet to hear of its snapshot](test-imports-before-word-of-the-snapshot.md)
 - [While a rebuilt site's old machines run, `test-restore` fails about half of the time for snapshots that the site has whole](test-restore-asks-the-old-machines.md)
+- [No site could test a host that was moving](test-restore-fails-while-a-host-moves.md)
 - [`test-restore --host` passed while the host's newest snapshot was lost](test-restore-passes-lost-newest.md)
 - [A failed `test-restore` passed when it was run again](test-restore-passes-second-time.md)
 - [`test-restore` passes without reading or naming a monthly job that shares its dataset](test-restore-skips-monthly-job.md)
@@ -1241,9 +1408,11 @@
 - [`hold --remove` said "Removed the hold" at a site that had not heard of it](unhold-of-unheard-hold.md)
 - [A site listed snapshots whose disks were unmounted](unmounted-disks-still-listed.md)
 - [A host could not back up while its last snapshot was out of reach](unreadable-base-stops-backups.md)
+- [A viewer could test guesses of a snapshot's sources](viewer-confirms-a-guessed-source.md)
 - [A viewer read in the audit log the name of each file that was downloaded from the console](viewer-sees-file-names.md)
 - [A viewer's `snapshots --path` listed every job](viewers-path-filter-matches-every-job.md)
 - [`latest` fails, and `restore-hosts` brings deleted files back, after a folder of a disk was backed up from a container](volume-is-taken-for-a-missing-disk.md)
+- [`--wait-for 2` counted a copy that was dropped a second later](wait-for-counts-a-copy-that-is-dropped-at-once.md)
 - [A repeated `restore-hosts` overwrote a disk's newer files, which were the only copy](wildcard-rerun-overwrites-newer-files.md)
 - [A wiped site that is given a fresh `first-start` file passes for new while the other sites' machines refuse its connections](wiped-site-passes-for-new.md)
 
@@ -1251,6 +1420,11 @@
 
 - [Two jobs with long lists of paths expired each other](long-path-lists-displace-each-other.md)
 - [A mesh administrator could end a site's long trash period by retiring that site](retire-ends-the-long-trash.md)
+
+## test/fixed/agents
+
+- [A wildcard in a mapped snapshot passed over a mounted disk](mapped-wildcard-misses-a-mounted-disk.md)
+- [A job's wildcard lost an unmounted disk behind a symlink or under `--map-path`](wildcard-still-loses-a-linked-or-mapped-disk.md)
 
 ## test/fixed/buckets
 
@@ -1337,6 +1511,7 @@
 
 ## test/fixed/mesh
 
+- [A site that had lost trash from outside a fence stayed unhealthy](lost-trash-outside-a-fence-keeps-a-site-unhealthy.md)
 - [Two sites with different damage in one snapshot never mended each other](two-damaged-copies-never-mend.md)
 
 ## test/fixed/operator
@@ -1388,12 +1563,14 @@
 
 ## test/fixed/s3
 
+- [An S3 download that was read at a few kB a second was cut off after a minute](steady-slow-download-is-cut-off.md)
 - [`aws s3 sync` never sent an edit that was made during the upload](sync-never-sends-edit-made-during-upload.md)
 
 ## test/fixed/storage
 
 - [A large backup can be confirmed on top of silent rot](backup-confirmed-on-silent-rot.md)
 - [The data folders filled without a warning, and the whole site stopped](data-folders-fill-without-warning.md)
+- [Deleting objects freed nothing once other files had filled the disks](deletes-on-full-disks-free-nothing.md)
 - [Collection freed the trash while the disks with its file list were unmounted](gc-frees-trash-while-disks-are-away.md)
 - [The last backups of a filling site got only one spare, and kept it](last-data-survives-one-node.md)
 - [Rot in a page of checksums made repair give up intact data](rot-in-different-pages-loses-data.md)
@@ -1473,17 +1650,38 @@
 - [`backup --qemu` leaves out a vhost-user disk without a word](vhost-user-disk-is-left-out-in-silence.md)
 - [A write that bypassed QEMU was missing from every later snapshot](write-past-the-bitmap-is-missed.md)
 
+## test/known/admin
+
+- [A policy locked what a cut-off site had made and forgotten before it](locking-policy-brings-back-older-forgotten.md)
+
+## test/known/agents
+
+- [`job run` starts nothing if the nodes restart before the agent connects](job-run-is-lost-in-a-restart.md)
+- [An agent of 0.6 refuses a long disputed job](long-disputed-job-never-runs-on-an-older-agent.md)
+- [On a slow line, `runs` lists a failure twice](one-failure-is-listed-twice-on-a-slow-line.md)
+
+## test/known/buckets
+
+- [No site reverts a bucket while the site that wrote to it is down](no-site-reverts-while-the-writer-is-down.md)
+
+## test/known/clients
+
+- [With `TMPDIR` full, a restore of many hard links passes its memory limit](hard-links-fill-memory-without-a-temporary-folder.md)
+- [`image restore` takes about 400 MB for a scattered sparse disk](image-restore-passes-its-memory-limit.md)
+
 ## test/known/record
 
 - [While one snapshot's file list is lost at every site, a site frees none of the packs whose users it can't tell.](lost-manifest-stops-upgraded-site.md)
 - [A site that has lost packs frees nothing while another site is away](lost-packs-stop-collection-while-a-site-is-away.md)
 - [A host can use its whole quota on each side of a cut](quota-once-on-each-side.md)
+- [A returning site fetches most of its backlog before tonight's snapshot](returning-site-fetches-history-before-tonight.md)
 
 ## test/known/storage
 
 - [While a snapshot's file list was lost, a site freed no data of its host, not even of later backups](lost-locked-snapshot-keeps-garbage.md)
 - [A rebuilt site refused all of S3 while any third site was away](rebuilt-site-refuses-buckets-while-a-third-is-away.md)
 - [Uploads of the same bytes at the same time are each charged in full](same-bytes-at-once-are-charged-each.md)
+- [A dump from zstd at levels 10 to 12 can cross whole every night](zstd-at-level-12-crosses-whole.md)
 
 ## test/lab/checker
 
@@ -1492,8 +1690,11 @@
 
 ## test/locks
 
+- [Ambiguous lengths and dates ended data](age-limit-takes-months-for-minutes.md)
 - [A clock that was far ahead lengthened a lock beyond the longest lock](clock-ahead-lengthens-a-lock.md)
-- [A slow clock let a cut-off site's backups escape a locking policy](slow-clock-escapes-a-locking-policy.md)
+- [`forget --host PATTERN` stopped at a host on hold](forget-by-pattern-stops-at-a-host-on-hold.md)
+- [Three gaps in holds by reason](gaps-in-holds-by-reason.md)
+- [A slow clock let a backup escape a locking policy](slow-clock-escapes-a-locking-policy.md)
 
 ## test/monitoring
 
@@ -1536,6 +1737,7 @@
 - [Running hosts that `credential revoke --enrolled` has locked out are never `late`, and no alert fires.](enrolled-hosts-never-late.md)
 - [One search wrote an audit entry for each snapshot](find-flooded-the-audit-log.md)
 - [A host that a stolen node had forged became valid for good by renewing](forged-host-outlives-stolen-node.md)
+- [`host list` hid a revocation](host-list-hides-a-swept-revocation.md)
 - [A host whose enrolment was lost with its site is locked out by a second profile, and stays so after that is revoked as the message asks](host-of-a-lost-site-stays-contested.md)
 - [The hundredth administrator in a line was refused, with the hosts that they added](hundredth-rotation-locks-out.md)
 - [`find` showed files of snapshots for which the audit log had no entry](identical-snapshots-read-unaudited.md)
@@ -1543,17 +1745,22 @@
 - [After a renewal on the day of issue, `credential list` had the wrong signer and so the wrong state](list-wrong-after-renewal.md)
 - [A node that was revoked by a key that the site did not know was never refused](node-revoked-by-key-still-accepted.md)
 - [A site that starts empty and cut off enters each earlier revocation in the audit log again, as the act of one of its nodes.](rebuilt-site-audits-revocations-again.md)
+- [A `--reenrol` token enrolled a host that was retired after the token was written](reenrol-token-opens-a-host-retired-since.md)
 - [A second machine that enrolled under a host's name ended the contest by renewing](renewal-ends-the-contest.md)
 - [A host that a revoked node had signed became valid for good by renewing at a site that had not heard](renewal-outlives-revoked-node.md)
 - [An enrolment that was repeated amid others had two entries in the audit log](repeated-enrolment-audited-twice.md)
 - [Hosts that a node's revocation had locked out were never `late`](report-silent-on-locked-out-hosts.md)
+- [A retired site's administrator removed the mesh's jobs and holds, and forgot its snapshots](retired-site-still-changes-the-mesh.md)
 - [An administrator kept access after being revoked, by issuing a credential for a known key](reused-key-outlives-revocation.md)
+- [Revoking hosts by a pattern exited 0 and revoked nothing, while the first site was rebuilding](revoke-by-pattern-at-a-rebuilding-site-revokes-nothing.md)
 - [A node that had missed a revocation let the administrator change the site](revoked-admin-acts-at-lagging-node.md)
 - [A revoked administrator restarts a site from a node that missed the revocation, restores files, and discards the backups confirmed since](revoked-admin-recovers-the-site.md)
 - [Revoking a node left what its administrators had issued](revoked-node-leaves-second-generation.md)
 - [A revoked profile restored files at a site that was put back on older disks](revoked-profile-works-at-restored-site.md)
 - [A node that had missed a revocation let the operator or host go on reading](revoked-reader-at-lagging-node.md)
 - [Other sites logged a site's administrator as a restorer](site-admin-audited-as-restorer.md)
+- [A site's administrator who revoked by a pattern revoked none of the site's own hosts](site-admin-can-not-revoke-its-hosts-by-pattern.md)
+- [One site's administrator stopped the backups of another site's hosts](site-admin-stops-another-sites-jobs.md)
 - [One site's administrator could stop the backups at all sites with a quota](site-admin-stops-backups-elsewhere.md)
 - [The administrator of one site turns off the test restores at every site](site-admin-stops-test-restores.md)
 - [A token took a host's name at a cut-off site, and kept it when the sites met](token-takes-name-for-good.md)
@@ -1578,6 +1785,7 @@
 - [A backup that had missed events vouched for its snapshot](churn-drowns-the-renames.md)
 - [A config file's `./x` follows the working folder, and its `paths` the file](config-exclude-follows-working-folder.md)
 - [A node that was cut off from its site raised no alert of its own](cut-off-node-raises-no-node-alert.md)
+- [A node that was cut off used up an S3 client's three tries](cut-off-node-uses-up-a-clients-tries.md)
 - [A site that was cut off silenced the alert for ransomware](cut-off-site-silences-ransomware-alert.md)
 - [A date missed its last hour where clocks go forward at midnight](date-misses-its-last-hour.md)
 - [`--before` was ignored beside a date](date-overrides-before.md)
@@ -1614,6 +1822,7 @@
 - [Slow ransomware that renames its files is never flagged on a host that gains files at the same pace, and a policy expires every good snapshot.](growth-hides-renaming-ransomware.md)
 - [A host was flagged as rewritten because encrypted files of the size of its gzip dumps gather beside them](gzip-dump-beside-gpg-files-flagged.md)
 - [An import of `restic backup .` gave the folder to root with mode 700](import-restic-invents-folder-mode.md)
+- [`import-restic` skipped the originals of rewritten snapshots](import-restic-skips-the-original-of-a-rewritten-snapshot.md)
 - [Ransomware that slowly encrypts and renames photos is not noticed if its files begin with any known signature, and a policy expires every good snapshot](kept-header-hides-renamed-photos.md)
 - [A policy keeps an old snapshot because Excel files pile up beside photos that rotate](kept-reports-hold-back-expiry.md)
 - [The scripts of known issues raced the product](known-issue-scripts-raced-the-product.md)
@@ -1629,6 +1838,7 @@
 - [`--map-path` gave a parent the mode and owner of an unrelated folder](map-path-lends-parent-mode.md)
 - [`--map-path` refused a path with `=`](map-path-refuses-equals-sign.md)
 - [A backup misses an edit that is made through a lasting mapping of a file on tmpfs, and exits 0.](mapped-edit-on-tmpfs-is-missed.md)
+- [A lock made a merge bring deleted objects back under new version IDs](mixed-sites-bring-objects-back.md)
 - [A file that was open in a mount failed when its snapshot was freed](mount-loses-freed-snapshot.md)
 - [`mount --allow-other` shows a private folder that was stored as `/`](mount-opens-folder-mapped-to-root.md)
 - [`mount --allow-other` shows a private folder that an earlier release stored as `/`](mount-opens-root-of-older-snapshot.md)
@@ -1663,6 +1873,7 @@
 - [The script on brimful disks failed its set-up by chance](script-on-brimful-disks-failed-by-chance.md)
 - [Ransomware that leaves a new name under a wildcard is not flagged if a second job of the dataset saves one of the same paths.](second-job-hides-ransom-note.md)
 - [The test of a seed disk's secrecy could not fail](seed-test-looked-for-a-secret-it-never-saved.md)
+- [Six seconds of silence failed a fenced host's backup](short-silence-fails-a-fenced-hosts-backup.md)
 - [Ransomware that encrypts and renames numbered documents of one template is not flagged if it leaves one of them, and a policy expires every good snapshot](similar-neighbour-hides-ransomware.md)
 - [The simulation played some seeds differently from run to run](simulation-plays-seeds-differently.md)
 - [Ransomware that slowly encrypted and renamed photos was not noticed, and a policy expired every good snapshot](slow-attack-renames-photos.md)

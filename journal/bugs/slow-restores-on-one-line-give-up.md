@@ -6,7 +6,7 @@
 
 **Cause:** Inferred, not traced. The lines of 0.6 also limited how many replies shared a host's line. Without them, hundreds of flows starved each other until TCP and the hosts gave up.
 
-**Fix:** Only in part. One caller at one address has only as many replies on its way as it takes in four seconds, beyond 4 MiB. The others wait in the pool or the spool, with heartbeats. A reader that takes nothing does not count.
+**Fix:** It has two parts. One caller at one address has only as many replies on its way as it takes in four seconds, beyond 4 MiB. The others wait in the pool or the spool, with heartbeats. A reader that takes nothing does not count.
 
 | Window | Failed of 30, with one profile | With a profile each | A restore of 20 MB at 80 ms, alone |
 |---|---|---|---|
@@ -14,8 +14,8 @@
 | **4 MiB and 4 s** | 0 | 16 | 1.8 s |
 | 1 MiB and 2 s | 0 | 5 | 3.7 s |
 
-Those with a window are single runs on a busy machine. A node can't tell which hosts share a line. What is left to try is a window that shrinks on losses, and a host that does not give up a site from which bytes still come.
+Those with a window are single runs on a busy machine. A node can't tell which hosts share a line. So the second part is in the host: a call outlasts its failures for longer while other replies of that site still arrive. With both, 0 of 30 failed with a profile each, in two runs. A window that shrinks on losses was not tried.
 
-**Test:** `TestACallerHasAsManyRepliesOnItsLineAsThatCarries` in `internal/rpc`. `test/known/clients/slow-restores-on-one-line-give-up.py` shows what is left.
+**Test:** `TestACallerHasAsManyRepliesOnItsLineAsThatCarries` in `internal/rpc`. `TestACallOutlastsItsFailuresWhileOtherRepliesFillTheLine` in `internal/api/client`.
 
 **Cost:** A distant restore begins about half a second more slowly.
