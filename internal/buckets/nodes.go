@@ -25,7 +25,7 @@ type nodes struct {
 	// key is the seal's.
 	key   record.Key
 	owner string
-	// frees says that deleted objects keep their room until the seal is stored.
+	// frees says that deleted objects keep their room until the seal is stored, and that it may borrow room for that.
 	frees bool
 	// pinned keeps collection from what has been stored.
 	pinned *content.Held

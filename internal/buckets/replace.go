@@ -65,7 +65,7 @@ func (s *Store) Replace(ctx context.Context, id bucket.ID, choose Chooser) error
 			choose = next
 		}
 		hold = min(2*max(hold, time.Since(began)), longestHold)
-		if err := s.seal(ctx, id, false); err != nil { // This leaves few to seal while writes wait.
+		if err := s.seal(ctx, id, sealOptions{mayBorrow: true}); err != nil { // This leaves few to seal while writes wait.
 			return err
 		}
 	}
@@ -84,7 +84,7 @@ func (s *Store) round(ctx context.Context, id bucket.ID, choose Chooser, hold ti
 	defer resumeWrites()
 	holding := time.AfterFunc(hold, resumeWrites)
 	defer holding.Stop()
-	if err := s.seal(ctx, id, false); err != nil {
+	if err := s.seal(ctx, id, sealOptions{mayBorrow: true}); err != nil {
 		return nil, err
 	}
 	var h journal.Head

@@ -20,29 +20,40 @@ import (
 
 // Seal seals the writes to a bucket that this node has applied, and those of its last seal if no site has that whole.
 func (s *Store) Seal(ctx context.Context, id bucket.ID) error {
+	return s.sealInTurn(ctx, id, sealOptions{replaceLost: true, mayBorrow: true})
+}
+
+type sealOptions struct {
+	// replaceLost makes a seal even of no writes, if no site has the last one whole.
+	replaceLost bool
+	// mayBorrow lets a seal of deletes use the reserve in which full disks record further deletes.
+	mayBorrow bool
+}
+
+func (s *Store) sealInTurn(ctx context.Context, id bucket.ID, how sealOptions) error {
 	release, err := s.sealing.hold(ctx, id)
 	if err != nil {
 		return err
 	}
 	defer release()
-	return s.seal(ctx, id, true)
+	return s.seal(ctx, id, how)
 }
 
-func (s *Store) seal(ctx context.Context, id bucket.ID, replaceLost bool) error {
+func (s *Store) seal(ctx context.Context, id bucket.ID, how sealOptions) error {
 	var h journal.Head
 	var writes []tree.Write
 	s.Group.Look(func(r kv.Reader) {
 		h = journal.Load(r, id)
 		writes = slices.Collect(s.Journal.Writes(r, id, h.SealedPage, h.LastPage))
 		last, known := s.Catalog.Snapshots.Lookup(r, h.Seal)
-		replaceLost = replaceLost && known && !last.Listed() && last.Lost()
+		how.replaceLost = how.replaceLost && known && !last.Listed() && last.Lost()
 	})
-	if len(writes) == 0 && !replaceLost {
+	if len(writes) == 0 && !how.replaceLost {
 		return nil
 	}
 	nodes := s.newNodes(ctx, id)
 	defer nodes.close()
-	nodes.frees = slices.ContainsFunc(writes, func(w tree.Write) bool { return w.Remove != nil && w.Add == nil || w.RemoveBucket })
+	nodes.frees = how.mayBorrow && slices.ContainsFunc(writes, func(w tree.Write) bool { return w.Remove != nil && w.Add == nil || w.RemoveBucket })
 	next, err := tree.Apply(ctx, nodes, h.State, writes, nodes.Emit)
 	if err != nil {
 		return err

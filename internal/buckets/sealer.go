@@ -51,7 +51,8 @@ func (s *Store) sealAndRest(ctx context.Context, id bucket.ID, slots chan struct
 	began := time.Now()
 	for pause := sealEvery / 4; ; pause = min(2*pause, patience) {
 		slots <- struct{}{}
-		err := s.Seal(ctx, id)
+		// A seal borrows as much as a dozen deletes take, so one in each second would soon leave them nothing.
+		err := s.sealInTurn(ctx, id, sealOptions{replaceLost: true, mayBorrow: time.Since(began) >= s.sealSlowly})
 		<-slots
 		if err == nil || !wait.Sleep(ctx, pause) {
 			break

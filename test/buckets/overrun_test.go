@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -133,6 +134,25 @@ func TestEachDeleteThatBrimfulDisksConfirmOutlastsTheDataFolders(t *testing.T) {
 		if there := slices.Contains(left, key(i)); there != (i >= deleted) {
 			t.Fatalf("%d deletes were confirmed, and for object %d it is %v that it is there", deleted, i, there)
 		}
+	}
+}
+
+// A seal takes as much of the reserve as a dozen deletes, and one is due every second.
+func TestSealsLeaveTheReserveOfBrimfulDisksToSlowDeletes(t *testing.T) {
+	t.Parallel()
+	const objects = 50
+	site := startOnSmallDisks(t)
+	c := newKey(t, site, newHost()).at(t, site.Nodes[0])
+	c.create("bucket")
+	for i := range objects {
+		c.put("bucket", fmt.Sprint(i), nil)
+	}
+	fillDisks(t, site)
+	for i := range objects {
+		if _, err := c.DeleteObject(t.Context(), &sdk.DeleteObjectInput{Bucket: new("bucket"), Key: new(fmt.Sprint(i))}, once); err != nil {
+			t.Fatalf("after %d deletes: %v", i, err)
+		}
+		time.Sleep(300 * time.Millisecond)
 	}
 }
 
