@@ -381,3 +381,5 @@ Models that wrote none of these changes read them, from 4cdaa744 to ef6e53d7, an
 After that reading, four were tightened as the reader proposed. `TestAPolicyCoversWhatIs…` also runs at format 6, with its old expectations. `TestConformance` tries its extra seal three times, and then fails. The restart's test checks the spares again, and `TestOnlyTheListedCallsLeaveNoAuditEntry` names the calls that need no entry. The drill still leaves out all listings during `strand-flash`.
 
 `TestAnImportWithACentralJobsPathsJoinsThatJob` changed after that reading. It asserted a guess by wildcard, which joined imports of single folders to a job, and so let a policy expire them. It now runs the job first, and demands that only the whole set of folders joins.
+
+`unapply` in `test/e2e/stored_test.go` took every sample's log to be whole. That of release 0.6 is cut, so deleting the state made damage that no crash makes. It now puts the cut entries back first, and asserts the same. A model that wrote neither change read both, and found them as strict.

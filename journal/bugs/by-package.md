@@ -884,6 +884,7 @@
 - [A real bad sector cost a whole shard](medium-error-is-no-bad-sector.md)
 - [A new disk in the place of one that was emptied was never used](new-disk-after-remove-is-never-used.md)
 - [A node that started afresh forgot the disks that `disk add` had given it](node-that-starts-afresh-forgets-added-disks.md)
+- [A node that started afresh in a moved data folder had no disk](node-that-starts-afresh-in-a-moved-folder-has-no-disk.md)
 - [A site of three refused backups if other files had filled a node's disk and left most of its reserve](other-files-leave-the-reserve.md)
 - [A site that is rebuilt on its surviving disks with empty data folders fills up and stays rebuilding, and `status` gives no remedy that frees them](rebuild-on-old-disks-never-ends.md)
 - [After a recovery, nodes without `--disk` set aside shards that older backups need](recovery-sets-aside-shards-that-it-needs.md)
@@ -1279,6 +1280,7 @@
 - [Files in a newly mounted image were saved with the bytes of another image's files](new-folder-takes-bytes-of-another-disk.md)
 - [New readers kept a surplus copy from being dropped](new-readers-keep-a-surplus-copy.md)
 - [A node that was revoked before an upgrade left what its administrators had issued](node-revoked-before-upgrade-leaves-operators.md)
+- [A node that started afresh in a moved data folder had no disk](node-that-starts-afresh-in-a-moved-folder-has-no-disk.md)
 - [Once the old machines of a rebuilt site are back, `forget` says at random that the site knows of no such snapshot](old-machines-answer-for-the-site.md)
 - [Once the old machines of a rebuilt site are back, about half of the dumps of a host that has renewed its credential fail](old-machines-break-hosts-backups.md)
 - [A rebuilt site's old machines say that other sites have all their snapshots while they hold the only copy of one in the trash](old-machines-dismissed-with-only-trash.md)
@@ -1408,6 +1410,7 @@
 - [`hold --remove` said "Removed the hold" at a site that had not heard of it](unhold-of-unheard-hold.md)
 - [A site listed snapshots whose disks were unmounted](unmounted-disks-still-listed.md)
 - [A host could not back up while its last snapshot was out of reach](unreadable-base-stops-backups.md)
+- [An unseen disk hid that a site can't read its data](unseen-disk-hides-unreadable-data.md)
 - [A viewer could test guesses of a snapshot's sources](viewer-confirms-a-guessed-source.md)
 - [A viewer read in the audit log the name of each file that was downloaded from the console](viewer-sees-file-names.md)
 - [A viewer's `snapshots --path` listed every job](viewers-path-filter-matches-every-job.md)
