@@ -1139,6 +1139,7 @@
 - [A retry at a rebuilding site erased what a host had used of its quota](retry-at-rebuilt-site-resets-the-quota.md)
 - [A revoked key finished the requests that it had begun](revoked-key-finishes-open-requests.md)
 - [A rolled-back site denied objects that it had confirmed](rolled-back-site-denies-confirmed-objects.md)
+- [Seals took the reserve of brimful disks from slow deletes](seals-take-the-reserve-from-slow-deletes.md)
 - [`status` named the wrong seal to save](status-names-the-wrong-seal-to-save.md)
 - [`aws s3 sync` never sent an edit that was made while its PUT waited at a node](sync-never-sends-edit-made-during-a-relay.md)
 - [`aws s3 sync` never sent an edit that was made during the upload](sync-never-sends-edit-made-during-upload.md)
