@@ -61,10 +61,14 @@ func expectLock(id record.ID, hour int, sites ...locker) {
 	}
 }
 
+func stayAtFormat6(sites ...locker) {
+	for _, l := range sites {
+		kv.Store(l.Disk, []byte(kv.FormatKey), version.Format(6))
+	}
+}
+
 func TestAPolicyCoversWhatIsNeitherBeforeItsStartNorAfterItsEnd(t *testing.T) {
 	longest := string(kv.Encode(2 * time.Hour))
-	// Until a site has format 7, only a policy that is dated before a forgotten snapshot brings that back.
-	byDates := map[string]int{"set apart, and dated later": 0, "and lengthened": 10}
 	for name, c := range map[string]struct {
 		// Site a commits a snapshot between the two, just before hour 0. No site hears of another unless they say so.
 		before, after func(a, b locker)
@@ -100,11 +104,9 @@ func TestAPolicyCoversWhatIsNeitherBeforeItsStartNorAfterItsEnd(t *testing.T) {
 				a, b, third, _ := lockers(t)
 				c := c
 				if format6 {
-					for _, l := range []locker{a, b, third} {
-						kv.Store(l.Disk, []byte(kv.FormatKey), version.Format(6))
-					}
-					if hours, differs := byDates[name]; differs {
-						c.forgotten = hours
+					stayAtFormat6(a, b, third)
+					if name == "set apart, and dated later" { // Only a policy that is dated before a forgotten snapshot brings that back.
+						c.forgotten = 0
 					}
 				}
 				a.upgrading, b.upgrading = upgrading, upgrading
@@ -120,9 +122,6 @@ func TestAPolicyCoversWhatIsNeitherBeforeItsStartNorAfterItsEnd(t *testing.T) {
 				}
 				converge(a, b, third)
 				if !forget || want > 0 {
-					if format6 && forget && a.entry(id).LockedUntil.Equal(atHour(c.hours)) { // Once it is back, it is still listed.
-						want = c.hours
-					}
 					expectLock(id, want, a, b, third)
 				} else if slices.ContainsFunc([]locker{a, b, third}, func(l locker) bool { return !l.entry(id).Expired() || !l.entry(id).LockedUntil.IsZero() }) {
 					t.Error("it has come back, or is locked in the trash")
