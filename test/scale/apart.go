@@ -40,7 +40,11 @@ func nodeCommand(ctx context.Context, flags *flag.FlagSet, args []string) error 
 	if !p.Apart || *index < 0 || *index >= len(p.Addresses) || o.work == "" || *samples == "" {
 		return fmt.Errorf("node needs a kit that fill wrote with --addresses, --work, --samples and a --machine below %d", len(p.Addresses))
 	}
-	n, err := newNode(p, o, *index/p.Nodes, *index%p.Nodes)
+	site := 0
+	for ; *index >= p.sizeOf(site); site++ {
+		*index -= p.sizeOf(site)
+	}
+	n, err := newNode(p, o, site, *index)
 	if err != nil {
 		return err
 	}

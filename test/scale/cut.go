@@ -130,10 +130,11 @@ type comeback struct {
 	mu sync.Mutex
 	// expiring is when the policy was first applied since then.
 	expiring time.Time
-	// These are times since healed, or zero until then: the far site lists one of tonight's snapshots, a site
-	// has freed space with a collection that began after expiring, a site first lacks nothing after
-	// a night, and it then stores no more than leanRatio.
-	tonight                   time.Duration
+	// tonight is the time since healed at which the far site lists one of tonight's snapshots, and
+	// farTonight that at which the first site lists one of the far site's. They are zero until then.
+	tonight, farTonight time.Duration
+	// So are these: a site has freed space with a collection that began after expiring,
+	// a site first lacks nothing after a night, and it then stores no more than leanRatio.
 	collected, caughtUp, lean [writingSites]time.Duration
 	// behind is the last time at which a site was seen to lack more than fewRecords.
 	behind [writingSites]time.Duration
@@ -161,6 +162,7 @@ func (m *mesh) bringBack(ctx context.Context) error {
 		return err
 	}
 	c.healed = time.Now()
+	log.Printf("the links have healed, at %.1f", unixSeconds(c.healed))
 	for site := range writingSites {
 		watchers.Go(func() error { return c.watch(watching, site) })
 	}
@@ -182,20 +184,15 @@ func (m *mesh) bringBack(ctx context.Context) error {
 // playDays times the first night. Its probes at the far site are among the watchers.
 func (c *comeback) playDays(ctx, watching context.Context, watchers *errgroup.Group) error {
 	first := c.heldNight(ctx)
-	probing, found := context.WithCancel(watching)
-	defer found()
+	probeFar, farListed := c.firstListing(watching, watchers, farSite, &c.tonight)
+	probeFirst, firstListed := c.firstListing(watching, watchers, 0, &c.farTonight)
 	timeCopy := first.follow
 	first.follow = func(origin int, id record.ID) {
 		if timeCopy(origin, id); origin == farSite {
-			return
+			probeFirst(id)
+		} else {
+			probeFar(id)
 		}
-		watchers.Go(func() error {
-			if listed, _ := c.awaitListing(probing, farSite, id); listed { // It fails only when probing ends.
-				c.mark(&c.tonight)
-				found()
-			}
-			return nil
-		})
 	}
 	for day, n := 0, first; day < max(c.set.mostDays, 1) && !c.over(); day, n = day+1, (&night{mesh: c.mesh, length: first.length}) {
 		if err := n.play(ctx); err != nil {
@@ -203,7 +200,8 @@ func (c *comeback) playDays(ctx, watching context.Context, watchers *errgroup.Gr
 		}
 		c.live.Store(c.mesh.live())
 		if c.set.mostDays == 0 {
-			wait.Nap(ctx, c.set.limit, probing.Done())
+			wait.Nap(ctx, c.set.limit, farListed)
+			wait.Nap(ctx, c.set.limit, firstListed)
 			return c.noteFirst(first)
 		}
 		if day == 0 {
@@ -227,13 +225,33 @@ func (c *comeback) playDays(ctx, watching context.Context, watchers *errgroup.Gr
 	return nil
 }
 
+// firstListing returns a function that watches for a snapshot at a site. Once the site lists any of those, since is marked and done closed.
+func (c *comeback) firstListing(ctx context.Context, watchers *errgroup.Group, site int, since *time.Duration) (probe func(record.ID), done <-chan struct{}) {
+	probing, found := context.WithCancel(ctx)
+	return func(id record.ID) {
+		watchers.Go(func() error {
+			if listed, _ := c.awaitListing(probing, site, id); listed { // It fails only when probing ends.
+				c.mark(since)
+				found()
+			}
+			return nil
+		})
+	}, probing.Done()
+}
+
 // noteFirst notes the figures of the night of the return.
 func (c *comeback) noteFirst(first *night) error {
 	if err := first.noteFigures(); err != nil {
 		return err
 	}
-	for _, name := range []string{"commit_p99_far", "commit_p99_elsewhere", "copy_p99"} {
+	c.mu.Lock()
+	level := c.healed.Add(slices.Max(c.behind[:]))
+	c.mu.Unlock()
+	for i, name := range []string{"commit_p99_far", "commit_p99_elsewhere", "copy_p99"} {
 		c.figures.noteRatio(name)
+		before, after := []spans{first.farCommits, first.otherCommits, first.copies}[i].split(level)
+		c.figures.note(name+"_behind_s", before.quantile(0.99))
+		c.figures.note(name+"_level_s", after.quantile(0.99))
 	}
 	return nil
 }
@@ -321,6 +339,9 @@ func (c *comeback) noteFigures() {
 	tonight, came := latest(c.tonight)
 	c.figures.noteWait("begins_tonight_s", tonight.Seconds(), came)
 	c.figures.noteWait("catalog_far_s", c.behind[farSite].Seconds(), came)
+	tonight, came = latest(c.farTonight)
+	c.figures.noteWait("begins_far_tonight_s", tonight.Seconds(), came)
+	c.figures.noteWait("catalog_elsewhere_s", slices.Max(c.behind[:farSite]).Seconds(), came)
 	if c.set.mostDays == 0 {
 		return
 	}

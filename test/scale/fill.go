@@ -18,8 +18,8 @@ import (
 )
 
 func fillCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args []string) (err error) {
-	p, s := &plan{Writers: writingSites, Hosts: 12_000, Own: 256, Shared: 256, Change: 32, Cache: 256 << 20}, &settings{}
-	flags.IntVar(&p.Nodes, "nodes", leastNodes, "nodes of each site")
+	p, s := &plan{Writers: writingSites, Nodes: leastNodes, Hosts: 12_000, Own: 256, Shared: 256, Change: 32, Cache: 256 << 20}, &settings{}
+	flags.Func("nodes", "the `count` of each site's nodes, or four counts between commas (default 3)", p.setSizes)
 	s.addCommon(flags)
 	changing := flags.Int("changing", 15, "how many `nights` have new data; they come first, so that expiry leaves garbage from the start")
 	flags.Float64Var(&p.Wear, "wear", 0, "the `share` of each host that night 1 also replaces, in scattered edits")
@@ -28,15 +28,16 @@ func fillCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 	if s.kit, err = p.parse(flags, args); err != nil {
 		return err
 	}
-	if p.Hosts < writingSites || p.Nodes < leastNodes || min(s.atOnce, *changing) < 1 || !(p.Turnover > 0 && p.Turnover <= 0.9) {
-		return fmt.Errorf("fill needs at least %d hosts and %d nodes, positive counts, and a --turnover of at most 0.9", writingSites, leastNodes)
+	if p.Hosts < writingSites || min(s.atOnce, *changing) < 1 || !(p.Turnover > 0 && p.Turnover <= 0.9) {
+		return fmt.Errorf("fill needs at least %d hosts, positive counts, and a --turnover of at most 0.9", writingSites)
 	}
 	for site := range writingSites {
 		p.Addresses = append(p.Addresses, p.addressesAt(site)...)
 	}
 	if p.Apart = *addresses != ""; p.Apart {
-		if p.Addresses = strings.Split(*addresses, ","); len(p.Addresses) != writingSites*p.Nodes {
-			return fmt.Errorf("--addresses lists %d machines of %d", len(p.Addresses), writingSites*p.Nodes)
+		nodes := len(p.Addresses)
+		if p.Addresses = strings.Split(*addresses, ","); len(p.Addresses) != nodes {
+			return fmt.Errorf("--addresses lists %d machines of %d", len(p.Addresses), nodes)
 		}
 	}
 	p.Still = nights{*changing, p.Keep}
@@ -53,7 +54,7 @@ func fillCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 
 // addressesAt returns those of a site's nodes. They are the same in every run, since each site has its own network.
 func (p *plan) addressesAt(site int) (addresses []string) {
-	for index := range p.Nodes {
+	for index := range p.sizeOf(site) {
 		addresses = append(addresses, fmt.Sprintf("%s:%d", new(links.Network).Address(site), 7401+index))
 	}
 	return addresses

@@ -25,6 +25,8 @@ type act struct {
 	shortDays bool
 	// duringCut says that the act needs a cut. The others can't have one.
 	duringCut bool
+	// duringBacklog says that the act begins before the sites have caught up.
+	duringBacklog bool
 	// signals says that the act signals nodes, which it can't if they are apart.
 	signals bool
 }
@@ -34,6 +36,7 @@ var acts = []act{
 	{name: "night", play: (*mesh).ordinaryDay, shortDays: true},
 	{name: "cut", play: (*mesh).cutOff, shortDays: true},
 	{name: "return", play: (*mesh).bringBack, shortDays: true, duringCut: true},
+	{name: "drain", play: (*mesh).drain, duringBacklog: true},
 	{name: "check", play: (*mesh).check},
 	{name: "elections", play: (*mesh).age, signals: true},
 	{name: "expire", play: (*mesh).expireMany},
@@ -120,7 +123,7 @@ func (m *mesh) perform(ctx context.Context, a act) (err error) {
 	if err := m.start(ctx, day); err != nil {
 		return err
 	}
-	if m.Nights > 0 {
+	if m.Nights > 0 && !a.duringBacklog {
 		if err := m.settle(ctx); err != nil {
 			return err
 		}
@@ -159,11 +162,8 @@ func (m *mesh) perform(ctx context.Context, a act) (err error) {
 // collect runs gc at every site, which ends the protection of what transfers have stored. That was
 // dated by real days, so it would outlast many short ones, and no site would free anything meanwhile.
 func (m *mesh) collect(ctx context.Context) error {
-	began := time.Now()
-	err := eachSite(ctx, len(m.nodes), func(ctx context.Context, site int) error {
-		return persist(ctx, func() error { return m.run(ctx, site, "gc") })
-	})
-	m.figures.note("gc_before_s", time.Since(began).Seconds())
+	took, err := m.collectEverywhere(ctx)
+	m.figures.note("gc_before_s", took.Seconds())
 	return err
 }
 

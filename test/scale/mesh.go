@@ -128,7 +128,7 @@ func (m *mesh) save() error {
 func (m *mesh) addSites(ctx context.Context) error {
 	for site := len(m.nodes); site < len(m.plan.sites()); site++ {
 		m.nodes = append(m.nodes, nil)
-		for index := range m.Nodes {
+		for index := range m.sizeOf(site) {
 			n, err := newNode(m.plan, m.options, site, index)
 			if err == nil {
 				err = n.configure(m.kit)

@@ -72,9 +72,9 @@ func TestMesh(t *testing.T) {
 // TestMeshApart has the command node run each node, as on machines of their own, and the hosts go on from their saved folders.
 func TestMeshApart(t *testing.T) {
 	kit, work := t.TempDir(), t.TempDir()
-	addresses, err := proc.Places(nil, 1)[0].FreeAddresses(writingSites * leastNodes)
+	addresses, err := proc.Places(nil, 1)[0].FreeAddresses(writingSites*leastNodes + 1)
 	harness.Check(t, err)
-	harness.Check(t, command(t.Context(), io.Discard, "fill", "--kit", kit, "--hosts", "12", "--keep", "3", "--change", "64", "--addresses", strings.Join(addresses, ",")))
+	harness.Check(t, command(t.Context(), io.Discard, "fill", "--kit", kit, "--nodes", "3,4,3,3", "--hosts", "12", "--keep", "3", "--change", "64", "--addresses", strings.Join(addresses, ",")))
 	ctx, stop := context.WithCancel(t.Context())
 	var nodes errgroup.Group
 	t.Cleanup(func() {
@@ -90,9 +90,12 @@ func TestMeshApart(t *testing.T) {
 		})
 	}
 	fill := measure(t, "measure --acts fill --within 1ns --kit", kit)
-	night := measure(t, "measure --acts night,check --speed 3000 --kit", kit)
+	night := measure(t, "measure --acts night,drain,check --speed 3000 --kit", kit)
 	if fill["fill.snapshots"] != 12 || night["check.restored_chunks"] <= night["night.restored_chunks"] {
 		t.Errorf("the fill made %v snapshots, and %v chunks were restored after the night", fill["fill.snapshots"], night["check.restored_chunks"])
+	}
+	if night["drain.gc_after_s"] <= 0 || night["drain.restored_chunks"] <= 0 {
+		t.Errorf("the drain has not collected and restored: %v", night)
 	}
 	var out strings.Builder
 	harness.Check(t, command(t.Context(), &out, table...))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,12 +33,39 @@ type night struct {
 	began time.Time
 	took  time.Duration
 	mu    sync.Mutex
-	// tallies are by site, and copies has the times from a commit until another site lists it.
+	// tallies are by site.
 	tallies [writingSites]tally
-	copies  histogram
+	// copies are the spans from a commit until another site lists it.
+	farCommits, otherCommits, copies spans
 	// committed has the times from the night's start until each host had its backup.
 	committed histogram
 	probes    errgroup.Group
+}
+
+// spans are the times that things of one kind took.
+type spans []span
+
+type span struct {
+	began time.Time
+	took  time.Duration
+}
+
+// split returns the lengths of the spans that began before a moment, and of the others.
+func (s spans) split(moment time.Time) (before, after histogram) {
+	before, after = histogram{}, histogram{}
+	for _, one := range s {
+		if one.began.Before(moment) {
+			before.add(one.took)
+		} else {
+			after.add(one.took)
+		}
+	}
+	return before, after
+}
+
+func (s spans) quantile(share float64) float64 {
+	_, all := s.split(time.Time{})
+	return all.quantile(share)
 }
 
 // play returns when the last backup is confirmed.
@@ -55,7 +83,7 @@ func (n *night) play(ctx context.Context) error {
 		}
 	}
 	if n.Apart {
-		commits := n.commitsAt(writingSites)
+		commits := slices.Concat(n.farCommits, n.otherCommits)
 		n.log(event{Phase: &phase{
 			Name: fmt.Sprintf("night %d", n.Nights), Began: unixSeconds(n.began),
 			Committed: []float64{n.committed.quantile(0.5), n.committed.quantile(0.9), n.took.Seconds()},
@@ -91,7 +119,9 @@ func (n *night) backUp(ctx context.Context, site int, h *host, followed bool) er
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		if err == nil {
-			n.committed.add(time.Since(n.began))
+			n.noteCommit(site, took)
+		} else if n.tallies[site].Failed == 0 {
+			log.Printf("a backup has failed at %s: %v", siteNames[site], err)
 		}
 		return n.tallies[site].count(h, n.Nights, took, err)
 	})
@@ -99,6 +129,18 @@ func (n *night) backUp(ctx context.Context, site int, h *host, followed bool) er
 		n.follow(site, h.newest)
 	}
 	return err
+}
+
+// noteCommit is called with the lock held. The time is zero if the site had the snapshot already.
+func (n *night) noteCommit(site int, took time.Duration) {
+	n.committed.add(time.Since(n.began))
+	commits := &n.otherCommits
+	if site == farSite {
+		commits = &n.farCommits
+	}
+	if took > 0 {
+		*commits = append(*commits, span{time.Now().Add(-took), took})
+	}
 }
 
 // awaitListing reports whether a site lists a snapshot within the limit.
@@ -119,27 +161,16 @@ func (n *night) timeCopy(ctx context.Context, origin int, id record.ID) {
 		_, err := n.awaitListing(ctx, (origin+1)%farSite, id)
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.copies.add(time.Since(began))
+		n.copies = append(n.copies, span{began, time.Since(began)})
 		return err
 	})
 }
 
 // heldNight returns a night at the mesh's speed, in which copies are timed.
 func (m *mesh) heldNight(ctx context.Context) *night {
-	n := &night{mesh: m, length: m.scaled(realNight), copies: histogram{}}
+	n := &night{mesh: m, length: m.scaled(realNight)}
 	n.follow = func(origin int, id record.ID) { n.timeCopy(ctx, origin, id) }
 	return n
-}
-
-// commitsAt returns the commits' times at the first count sites.
-func (n *night) commitsAt(count int) histogram {
-	all := histogram{}
-	for _, t := range n.tallies[:count] {
-		for class, commits := range t.Commits {
-			all[class] += commits
-		}
-	}
-	return all
 }
 
 // noteFigures waits for the copies that are being timed, and notes the night's times.
@@ -147,12 +178,13 @@ func (n *night) noteFigures() error {
 	if err := n.probes.Wait(); err != nil {
 		return err
 	}
-	f, far, elsewhere := n.figures, n.tallies[farSite].Commits, n.commitsAt(farSite)
+	f, far, elsewhere := n.figures, n.farCommits, n.otherCommits
 	f.note("backups_s", n.took.Seconds())
 	f.note("commit_p50_far_s", far.quantile(0.5))
 	f.note("commit_p99_far_s", far.quantile(0.99))
 	f.note("commit_p50_elsewhere_s", elsewhere.quantile(0.5))
 	f.note("commit_p99_elsewhere_s", elsewhere.quantile(0.99))
+	f.note("commit_longest_s", max(far.quantile(1), elsewhere.quantile(1)))
 	f.note("copy_p50_s", n.copies.quantile(0.5))
 	f.noteWait("copy_p99_s", n.copies.quantile(0.99), n.copies.quantile(0.99) < n.set.limit.Seconds())
 	return nil

@@ -12,7 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,8 +29,10 @@ type plan struct {
 	// Addresses has one node for each machine, and the first Nodes of them are the first site.
 	Addresses []string
 	Nodes     int
-	// Writers is how many sites of Nodes nodes have hosts. If it is zero, only the first has, and any further nodes form a second.
+	// Writers is how many sites have hosts. If it is zero, only the first has, and any further nodes form a second.
 	Writers int
+	// Sizes has the count of nodes of the first sites. Any further site has Nodes.
+	Sizes []int
 	// Apart says that those sites' nodes have machines of their own, where the command node runs them.
 	Apart bool
 	Hosts int
@@ -87,11 +89,39 @@ func (p *plan) place(site int) proc.Place {
 	return proc.Places(p.network, len(siteNames))[site]
 }
 
-func (p *plan) sites() [][]string {
-	if len(p.Addresses) == p.Nodes || p.Writers > 0 {
-		return slices.Collect(slices.Chunk(p.Addresses, p.Nodes))
+// sites returns the nodes' addresses by site.
+func (p *plan) sites() (sites [][]string) {
+	if len(p.Addresses) > p.Nodes && p.Writers == 0 {
+		return [][]string{p.Addresses[:p.Nodes], p.Addresses[p.Nodes:]}
 	}
-	return [][]string{p.Addresses[:p.Nodes], p.Addresses[p.Nodes:]}
+	for rest := p.Addresses; len(rest) > 0; {
+		size := p.sizeOf(len(sites))
+		sites, rest = append(sites, rest[:size]), rest[size:]
+	}
+	return sites
+}
+
+func (p *plan) sizeOf(site int) int {
+	if site < len(p.Sizes) {
+		return p.Sizes[site]
+	}
+	return p.Nodes
+}
+
+// setSizes reads one count of nodes for all sites, or one for each writing site.
+func (p *plan) setSizes(text string) error {
+	p.Sizes = nil
+	for field := range strings.SplitSeq(text, ",") {
+		size, err := strconv.Atoi(field)
+		if err != nil || size < leastNodes {
+			return fmt.Errorf("a site needs at least %d nodes", leastNodes)
+		}
+		p.Sizes = append(p.Sizes, size)
+	}
+	if p.Nodes = p.Sizes[0]; len(p.Sizes) != 1 && len(p.Sizes) != writingSites {
+		return fmt.Errorf("give one count, or %d", writingSites)
+	}
+	return nil
 }
 
 const (
