@@ -62,6 +62,7 @@ type director struct {
 	failures failures
 	rechecks recheckTimer
 	effort   effortState
+	catchUp  catchUp
 }
 
 // direct runs the director for one term.
@@ -80,6 +81,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	defer r.director.Store(nil)
 	d.flushInherited()
 	d.wg.Go(d.followPending)
+	d.wg.Go(d.followUnread)
 	d.wg.Go(d.followTrash)
 	d.wg.Go(d.followBacklog)
 	d.wg.Go(d.followHolders)
@@ -155,6 +157,7 @@ func (d *director) dispatch() (idle bool) {
 		if !ok {
 			break
 		}
+		d.countRequest(f)
 		if f.Plan != nil {
 			d.startPlan(f)
 			continue

@@ -45,6 +45,7 @@ func (d *director) followPending() {
 		})
 		d.followLimits() // A site that was away learns of a cap together with its backlog.
 		if len(pending) > 0 {
+			d.noteUnread()
 			d.mu.Lock()
 			d.queue.Pending(time.Now(), pending...)
 			d.hurryNoted()

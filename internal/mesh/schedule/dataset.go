@@ -183,7 +183,7 @@ func (t *Transfer) slotShare() int {
 
 // fillGaps starts the middle snapshots of gaps, as far as there is room. It shelves those that are stranded.
 func (s *Scheduler) fillGaps() {
-	for len(s.gaps) > 0 && s.filling < maxFilling*smallPerSlot {
+	for len(s.gaps) > 0 && s.filling < maxFilling*smallPerSlot && !s.Holding() {
 		gap := slices.DeleteFunc(s.gaps[0], func(t *Transfer) bool {
 			if t.stage == queued && t.of.newest != t && s.stranded(s.swept, t) {
 				t.stage = resting

@@ -137,6 +137,10 @@ func (s *Scheduler) startNewest(now time.Time, j *job) {
 			s.makeWay(lead)
 		}
 	}
+	if o := s.holder(next); o != nil {
+		o.jobs.add(j)
+		return
+	}
 	start := j.newestSince.Add(formingTime)
 	switch {
 	case len(j.leads) > 1:

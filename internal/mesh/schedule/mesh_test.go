@@ -195,6 +195,7 @@ func named(parts []part, names int) []part {
 func (m *mesh) save(origin int, host string, parts []part) *snapshot {
 	m.count++
 	snap := &snapshot{Snapshot: Snapshot{Dataset: Dataset{Host: host}, Order: m.count, Time: m.now, Ahead: true}, origin: origin, parts: parts}
+	snap.MadeAt = strconv.Itoa(origin)
 	binary.BigEndian.PutUint64(snap.ID[:], m.count)
 	binary.BigEndian.PutUint64(snap.Backup[:], m.count)
 	for _, earlier := range m.snapshots {

@@ -10,6 +10,7 @@
 //   - A link with room takes the first segment that its site holds, unless another
 //     link would bring that sooner (dispatch.go).
 //
+// A site that is far behind in the catalog's records first reads those (hold.go).
 // Only a window of history is held in memory (window.go).
 // A manifest travels in the same way, in segments that its plan names (plan.go).
 //
@@ -84,6 +85,7 @@ type Scheduler struct {
 	checks  [checkKinds]checkQueue
 	memory  struct{ offered, newest, history, errands budget }
 	night   night
+	origins ordered[string, *origin]
 	window
 
 	links     []*Link
