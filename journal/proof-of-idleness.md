@@ -41,5 +41,4 @@ Three callers mind different users:
 
 ## What is left
 
-An open that has found the old file, but has not yet reached the lease, still gets a file with no name. `restore` does not exchange names, so its window runs from its check to its rename: two system calls.
-A local file that this host exports over NFS 3 has no open on the server. `restore` has no `--replace`, so on a file server it goes by QEMU's locks alone for other hosts.
+An open that has found the old file, but has not yet reached the lease, still gets a file with no name. [`restore` has since learnt the same rules](bugs/restore-replaces-a-disk-in-use.md).

@@ -104,6 +104,7 @@ func (a *app) runBackup(ctx context.Context, flags *backupFlags, options backup.
 	if err != nil {
 		return nil, jobs.WithCause(api.CauseSource, err)
 	}
+	defer job.Close()
 	profile, err := a.profile()
 	if err != nil {
 		return nil, err

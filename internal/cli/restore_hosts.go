@@ -54,6 +54,7 @@ a snapshot is only old, or doubtful: partial, shrunken, rewritten, suspect or no
 	flags.BoolVar(&r.verify, "verify", false, "read each host's files back and check them")
 	flags.BoolVar(&r.all.Delete, "delete", false, "delete what a host's snapshot doesn't have, as restore does")
 	flags.BoolVar(&r.all.TrustMounts, "trust-mounts", false, trustMountsHelp)
+	flags.BoolVar(&r.all.Replace, "replace", false, replaceDisksHelp)
 	flags.BoolVarP(&r.all.DryRun, "dry-run", "n", false, "only show which snapshot would come from which site")
 	flags.Var(&r.all.Within, "within", "the greatest age that is not stale")
 	_ = flags.MarkHidden("host") // The arguments take its place.

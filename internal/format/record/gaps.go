@@ -20,6 +20,7 @@ const (
 	GapHook       Gap = "hook"
 	GapDisk       Gap = "disk"
 	GapLink       Gap = "link"
+	GapLeft       Gap = "left"
 )
 
 var gapWords = map[Gap]string{ //nolint:gosec // These are messages.
@@ -28,6 +29,7 @@ var gapWords = map[Gap]string{ //nolint:gosec // These are messages.
 	GapHook:       "the hook left something out",
 	GapLink:       "a path is a symlink, and lacks a final slash",
 	GapDisk:       "a disk that a wildcard used to find is not mounted",
+	GapLeft:       "a file left before the backup started over",
 }
 
 // KnownGaps returns a NoteGaps with those of the words that this release knows, each once.

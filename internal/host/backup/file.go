@@ -46,6 +46,7 @@ func (t *task) flush() {
 		t.counts.Unchanged.Add(t.unchanged)
 		t.files, t.bytes, t.unchanged = 0, 0, 0
 		t.Cores.fit(t.counts)
+		t.flushLogs()
 	}
 	if b := &t.bundle; b.buf != nil {
 		t.uploads.AddData(b.pieces)

@@ -74,6 +74,7 @@ func (l *linkTable) join(info *scan.Info) (file *sharedFile, first bool) {
 
 // readOnce is readFile, unless another name of the same file has been read.
 func (t *task) readOnce(at *target) error {
+	at.wasRead = true
 	file, first := t.linked.join(&at.info)
 	if file == nil {
 		return t.readFile(at)

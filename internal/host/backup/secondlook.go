@@ -42,7 +42,8 @@ type secondLook struct {
 
 // lookAgainAtRoot brings root, which the walk has saved, up to date.
 func (p *pass) lookAgainAtRoot(root *saved) {
-	p.spill.open() // Its folder may lie in a source, and must not change during a second look.
+	p.spill.open() // Their folder may lie in a source, and must not change during a second look.
+	p.readLog.spill.open()
 	var displaced []chunk.Name
 	for number, more := 1, true; more && p.ctx.Err() == nil; number++ {
 		if number > 1 || p.changedDisks.hasOtherThan(0) {

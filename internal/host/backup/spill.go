@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"encoding/binary"
 	"fmt"
 	"os"
 	"sync"
@@ -56,11 +55,9 @@ func (s *bulkSpill) store(e *saved) {
 		return
 	}
 	data := make([]byte, 0, e.Bulk()+8*len(e.Xattrs)+4)
-	add := func(text string) { data = append(binary.AppendUvarint(data, uint64(len(text))), text...) }
-	add(e.Target)
+	data = appendCounted(data, e.Target)
 	for _, x := range e.Xattrs {
-		add(x.Name)
-		add(x.Value)
+		data = appendCounted(appendCounted(data, x.Name), x.Value)
 	}
 	if offset, err := s.append(data); err == nil {
 		e.Xattrs, e.Target, e.spilled = nil, "", &spilled{offset, len(data)}

@@ -182,7 +182,9 @@ func layers(jobs []*locatedJob, held []*heldSnapshot) (all []*restore.Layer) {
 // writeBetween restores a job between the older and the newer ones that share its folder.
 func (d *datasetRestore) writeBetween(ctx context.Context, job *locatedJob, older, newer []*restore.Layer) error {
 	began, s := time.Now(), choose.Open(*job.info, "/", job.sites, d.warn)
-	opts := restore.Options{Target: job.out.Target, Overwrite: restore.Always, Delete: d.Delete, TrustMounts: d.TrustMounts, Stock: d.stock}
+	opts := restore.Options{
+		Target: job.out.Target, Overwrite: restore.Always, Delete: d.Delete, TrustMounts: d.TrustMounts, Replace: d.Replace, Stock: d.stock,
+	}
 	s.Links = &d.links
 	s.Site.Widen(ctx, fetch.Width+d.Parallel) // Each pin takes one too.
 	root, err := s.Lookup(ctx, "", manifest.DepthExtents)

@@ -39,8 +39,8 @@ type Restore struct {
 	// Target gets a folder HOST/DATASET for each dataset.
 	Target string
 	// Parallel is how many datasets are restored at once.
-	Parallel                    int
-	DryRun, Delete, TrustMounts bool
+	Parallel                             int
+	DryRun, Delete, TrustMounts, Replace bool
 	// Within is the greatest age that is not stale.
 	Within config.Duration
 	// Notify gets the warnings.

@@ -57,7 +57,7 @@ func (d *datasetRestore) removeLeftoversOf(ctx context.Context, id record.ID, jo
 	isAnothers := func(c manifest.Change) bool {
 		return slices.ContainsFunc(others, func(l *restore.Layer) bool { return l.MayHave(ctx, c.Path) })
 	}
-	if err := removeUnchanged(job.out.Target, slices.DeleteFunc(lack.Deleted, isAnothers)); err != nil {
+	if err := d.removeUnchanged(job.out.Target, slices.DeleteFunc(lack.Deleted, isAnothers)); err != nil {
 		return err
 	}
 	for _, c := range lack.Unsure {
@@ -71,7 +71,7 @@ func (d *datasetRestore) removeLeftoversOf(ctx context.Context, id record.ID, jo
 }
 
 // removeUnchanged removes the files that are as they were restored, and the folders that this leaves empty.
-func removeUnchanged(target string, gone []manifest.Change) error {
+func (r *Restore) removeUnchanged(target string, gone []manifest.Change) error {
 	root, err := os.OpenRoot(target)
 	if err != nil {
 		return err
@@ -80,20 +80,17 @@ func removeUnchanged(target string, gone []manifest.Change) error {
 	for _, c := range slices.Backward(gone) {
 		name := filepath.FromSlash(c.Path.String()[1:])
 		if info, failure := root.Lstat(name); failure == nil && isAsRestored(info, c.Old) {
-			if info.Mode().IsRegular() {
-				failure = checkDetached(filepath.Join(target, name))
-			}
-			if failure == nil {
-				failure = remove(root, name)
-			}
-			err = cmp.Or(err, failure)
+			err = cmp.Or(err, r.detach(filepath.Join(target, name), info, func() error { return remove(root, name) }))
 		}
 	}
 	return err
 }
 
-// checkDetached fails if a file is a disk in use.
-func checkDetached(path string) error {
+// detach is restore.Detach for a path.
+func (r *Restore) detach(path string, found fs.FileInfo, take func() error) error {
+	if !found.Mode().IsRegular() {
+		return take()
+	}
 	dir, err := dirfs.Open(filepath.Dir(path))
 	if err != nil {
 		return err
@@ -103,7 +100,7 @@ func checkDetached(path string) error {
 	if err != nil {
 		return err
 	}
-	return restore.CheckDetached(dir, filepath.Base(path), info)
+	return restore.Detach(dir, filepath.Base(path), info, r.Replace, take)
 }
 
 // remove removes a file or an empty folder, also from a folder that is read-only.

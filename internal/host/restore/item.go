@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
-	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/links"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
@@ -170,7 +168,7 @@ func (r *restorer) install(it *item) error {
 	dir := it.in.dir
 	err := r.clearPlace(it)
 	if err == nil {
-		err = r.replace(it)
+		err = Detach(dir, it.Name, it.old, r.Replace, func() error { return r.replace(it) })
 	}
 	if err != nil {
 		_ = dir.Remove(it.temp)
@@ -184,10 +182,8 @@ func (r *restorer) clearPlace(it *item) error {
 			return errors.New("this file system takes another restored name for the same one")
 		}
 	}
-	if !it.exists {
+	if !it.exists || it.old.Type != manifest.Dir {
 		return nil
-	} else if it.old.Type != manifest.Dir {
-		return CheckDetached(it.in.dir, it.Name, it.old)
 	}
 	if err := it.in.dir.RemoveDir(it.Name); err != nil {
 		if r.Delete {
@@ -196,30 +192,6 @@ func (r *restorer) clearPlace(it *item) error {
 		return fmt.Errorf("a folder is in the way; remove it, or restore with --delete (%w)", err)
 	}
 	return nil
-}
-
-// CheckDetached fails for a file that is a disk in use. Its guest would go on writing to a file that has no name.
-func CheckDetached(dir *dirfs.Dir, name string, old dirfs.Info) error {
-	if old.Type != manifest.File || runtime.GOOS != "linux" {
-		return nil
-	}
-	f, err := dir.OpenFile(name, os.O_RDONLY)
-	if err == nil {
-		defer f.Close()
-		if now, err := dir.Opened(f).Stat(); err == nil { // The file may have changed since the restore looked at it.
-			old = now
-		}
-	}
-	return inuse.CheckDetached(f, old.ID.Device, old.ID.Inode, old.Size)
-}
-
-// unlink removes what is no folder, unless it is a disk in use.
-func (r *restorer) unlink(dir *dirfs.Dir, name string) error {
-	old, err := dir.Lstat(name)
-	if err = cmp.Or(err, CheckDetached(dir, name, old)); err != nil {
-		return err
-	}
-	return dir.Remove(name)
 }
 
 // firstFailure prefers an error that is a failure to one that is only inexact.

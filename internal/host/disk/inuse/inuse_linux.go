@@ -17,6 +17,9 @@ const (
 	settle = 20 * time.Millisecond
 )
 
+// leastRawDisk is the size from which a file of whole sectors needs proof that it is idle, also where nobody has called it a disk.
+const leastRawDisk = 1 << 20
+
 // findUser returns a user, or else ErrUnproven if there may be one.
 func findUser(path string, c concern) (string, error) {
 	target, ok := objectAt(path)
@@ -47,14 +50,14 @@ func userByLease(f *os.File, target object, kind int, c concern) (string, error)
 		return userWithoutLease(f, target, min(c, disks)), err
 	}
 	if err == nil {
-		return "", nil
+		return "", unprovenIfExported(f)
 	}
 	if user := userWithoutLease(f, target, min(c, disks)); user != "" {
 		return user, nil
 	}
 	time.Sleep(settle) // It may be a program that only has a look.
 	if tryLease(f, kind) == nil {
-		return "", nil
+		return "", unprovenIfExported(f)
 	}
 	if c == anybody {
 		return cmp.Or(searchFor(target, anybody).process(), unseenProgram), nil
@@ -74,23 +77,29 @@ func userWithoutLease(f *os.File, target object, c concern) string {
 // CheckDetached fails if a file that is about to lose its name is a disk in use. f is nil if the file can't be read.
 // It is for a caller that replaces many files of any kind, as the log of a running service. So a writer that
 // can be named passes, unless it takes the file for a disk. One that can't be named counts as a guest.
+// Without proof that it is idle, a qcow2 image or a file that is large enough for a raw disk fails with ErrUnproven.
 func CheckDetached(f *os.File, device, inode, size uint64) error {
 	if size == 0 {
 		return nil
 	}
-	if user := diskUser(f, object{device, inode}, size); user != "" {
-		return fmt.Errorf("it is a disk in use by %s", user)
-	}
-	return nil
-}
-
-func diskUser(f *os.File, target object, size uint64) string {
-	refusal := ErrUnproven
+	refusal := unproven("it can't be read")
 	if f != nil {
 		refusal = tryLease(f, unix.F_RDLCK)
 	}
+	switch user := diskUser(f, object{device, inode}, size, refusal); {
+	case user != "":
+		return fmt.Errorf("it is a disk in use by %s", user)
+	case (size < leastRawDisk || size%sector != 0) && !isQcow2(f):
+		return nil
+	case errors.Is(refusal, ErrUnproven):
+		return refusal
+	}
+	return unprovenIfExported(f)
+}
+
+func diskUser(f *os.File, target object, size uint64, refusal error) string {
 	locked, written := isLocked(f, target, true), errors.Is(refusal, errOpen)
-	if !locked && !written && (refusal == nil || !mayBeDisk(f, size)) {
+	if !locked && !written && (refusal == nil || !MayBeDisk(f, size)) {
 		return ""
 	}
 	s := searchFor(target, disks)
@@ -105,12 +114,13 @@ func diskUser(f *os.File, target object, size uint64) string {
 	return ""
 }
 
-// mayBeDisk spares most files on a file server a search. A disk has whole sectors, but for the last table of a qcow2 image.
-func mayBeDisk(f *os.File, size uint64) bool {
-	if size%sector == 0 || f == nil {
-		return true
-	}
+// MayBeDisk is false for most files. A disk has whole sectors, but for the last table of a qcow2 image.
+func MayBeDisk(f *os.File, size uint64) bool {
+	return size > 0 && (size%sector == 0 || f == nil || isQcow2(f))
+}
+
+func isQcow2(f *os.File) bool {
 	var magic [4]byte
-	_, _ = f.ReadAt(magic[:], 0)
+	_, _ = f.ReadAt(magic[:], 0) // A nil file has none.
 	return string(magic[:]) == "QFI\xfb"
 }

@@ -192,3 +192,24 @@ func TestWithoutProcLocksStillShow(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestALeaseDoesNotProveAnExportedDiskIdle(t *testing.T) {
+	f, other := newFile(t, leastRawDisk), newFile(t, leastRawDisk)
+	alias := filepath.Join(t.TempDir(), "virtual machines")
+	table := "# Path Client(Flags) # IPs\n/\t*(ro,v4root,fsid=0)\n" + strings.ReplaceAll(alias, " ", `\040`) + "\t10.0.0.0/8(rw,sync)\n"
+	defer func(usual string) { exportsTable = usual }(exportsTable)
+	exportsTable = filepath.Join(t.TempDir(), "exports")
+	if err := errors.Join(os.Symlink(filepath.Dir(f.Name()), alias), os.WriteFile(exportsTable, []byte(table), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for file, want := range map[*os.File]error{f: ErrUnproven, other: nil} {
+		o, _ := objectAt(file.Name())
+		detached := CheckDetached(file, o.device, o.inode, leastRawDisk)
+		_ = file.Close()
+		for _, err := range []error{detached, ProveWritable(file.Name()), ProveReplaceable(file.Name())} {
+			if !errors.Is(err, want) {
+				t.Errorf("%s: got %v, want %v", file.Name(), err, want)
+			}
+		}
+	}
+}

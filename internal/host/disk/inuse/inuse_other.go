@@ -21,6 +21,9 @@ func findUser(path string, _ concern) (string, error) {
 // CheckDetached sees no user outside Linux.
 func CheckDetached(_ *os.File, _, _, _ uint64) error { return nil }
 
+// MayBeDisk is false outside Linux, where no user of one could be seen.
+func MayBeDisk(*os.File, uint64) bool { return false }
+
 // Rename gives a file the name path, if mayReplace allows that for the file which has the name.
 func Rename(from, path string, mayReplace func() error) error {
 	if err := mayReplace(); err != nil {
