@@ -7,17 +7,12 @@ import (
 
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/site/consensus"
-	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestASiteThatIsSlowToStoreRecordsStaysInContact(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		toil := consensus.Change("test.toil", func(_ kv.Tx, long *time.Duration) error {
-			time.Sleep(*long)
-			return nil
-		})
 		m := gossiptest.Start(t, gossiptest.Options{Sites: []string{"a", "b"}, Commands: func(*catalog.Catalog) []consensus.AnyCommand { return []consensus.AnyCommand{toil} }})
 		a, b := m.Sites[0], m.Sites[1]
 		links, busy := a.Gossip(a.Leader()), b.Leader()

@@ -10,6 +10,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // lostAfter is how long a site must be silent, despite attempts, to be out of contact.
@@ -110,6 +112,16 @@ func (g *Gossip) updateContact(site string, change func(c *Contact, now time.Tim
 	}
 	change(&c, now)
 	g.contacts[site] = c
+}
+
+// Unread returns how many of the records that a site held at its last answer have yet to arrive at this node, which leads.
+// That is not known while the site is out of contact.
+func (g *Gossip) Unread(site string) (records uint64, known bool) {
+	g.mu.Lock()
+	c := g.contacts[site]
+	g.mu.Unlock()
+	g.config.Group.Look(func(r kv.Reader) { records = ledger.Short(r, c.Ahead) })
+	return records, c.Up
 }
 
 // InContact reports whether a site serves this node, which leads.

@@ -63,6 +63,7 @@ type Gossip struct {
 	// backlogTurn is held by the batch of a backlog that this node is committing.
 	backlogTurn *semaphore.Weighted
 	trailers    trailers
+	tally       tally
 
 	config   Config
 	commands commands
@@ -77,6 +78,7 @@ type Gossip struct {
 func New(config Config) *Gossip {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	g := &Gossip{config: config, commands: newCommands(config.Catalog), backlogTurn: semaphore.NewWeighted(1)}
+	g.tally.log = config.Log
 	g.callers = rpc.WatchCallers(config.Mux)
 	callersMethod.Handle(config.Mux, g.serveCallers)
 	listedMethod.Handle(config.Mux, g.serveListed)

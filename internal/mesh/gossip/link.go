@@ -59,8 +59,8 @@ const (
 	// pullDelay is how long the peer has to push its records before the link fetches them.
 	pullDelay = time.Second
 
-	// farBehind is how many records a peer must lack to be sent those of every site.
-	farBehind = 4096
+	// FarBehind is how many records a peer must lack to be sent those of every site.
+	FarBehind = 4096
 	// yieldFor is how long a link leaves such a peer to another site that is quicker, before it tries one batch again.
 	yieldFor = time.Second
 
@@ -238,7 +238,7 @@ func (l *Link) unsent(r kv.Reader) []ledger.Step {
 		return nil
 	}
 	have := l.follow(r)
-	l.relayAll = l.relayAll && l.backlog || lead(have, l.expected) > farBehind
+	l.relayAll = l.relayAll && l.backlog || lead(have, l.expected) > FarBehind
 	batch, expected := ledger.Missing(r, ledger.Peer{
 		Confirmed: l.confirmed, Expected: l.expected, Among: have, Upcoming: l.upcoming, ExtraBytes: l.extraBytes(),
 		Hears: func(site string) bool { return site != l.site && !l.relay[site] && !l.relayAll },

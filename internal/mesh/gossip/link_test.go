@@ -53,7 +53,7 @@ func TestALinkWidensOnlyWhileItsPeerIsQuick(t *testing.T) {
 }
 
 func TestALinkYieldsABacklogThatAnotherSiteSendsSooner(t *testing.T) {
-	state, link, now := longLog(t, 2*farBehind), NewLink("a"), time.Unix(1e9, 0)
+	state, link, now := longLog(t, 2*FarBehind), NewLink("a"), time.Unix(1e9, 0)
 	// round answers all that the link will send at once, and returns how many requests that was.
 	round := func(redundant bool) int {
 		var sent []*Exchange

@@ -4,13 +4,19 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"log/slog"
+	"os"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/expiry"
@@ -23,11 +29,16 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/version"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 var (
 	returnHosts = flag.Int("hosts", 12_000, "the hosts of BenchmarkReturn and BenchmarkMassExpiry")
 	farNights   = flag.Int("far-nights", 12, "the far site's own nights in BenchmarkReturn; with none, the others leave it the machine")
+	farNodes    = flag.Int("far-nodes", 1, "the far site's nodes")
+	busyApplier = flag.Duration("busy", 0, "how long each of the far site's appliers spends on other entries in each 10 ms of BenchmarkReturn")
+	profilePath = flag.String("return-profile", "", "a file for the CPU profile of the timed part alone")
+	syncTime    = flag.Duration("sync", 0, "the time that is added to each sync of a log")
 )
 
 // backupsCommand commits and judges a snapshot of each host.
@@ -90,13 +101,45 @@ func playNights(b *testing.B, nights, hosts int, origin *gossiptest.Site, others
 	return all
 }
 
-// startFour starts four sites of one node each, on real files and at the latest format.
+var toil = consensus.Change("toil", func(_ kv.Tx, long *time.Duration) error {
+	time.Sleep(*long)
+	return nil
+})
+
+func slowSyncs() vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+			time.Sleep(*syncTime)
+		}
+		return nil
+	}))
+}
+
+// keepBusy gives a site's appliers small entries until ctx ends.
+func keepBusy(ctx context.Context, s *gossiptest.Site) {
+	var entries sync.WaitGroup
+	defer entries.Wait()
+	for group := s.Leader().Group; *busyApplier > 0 && wait.Sleep(ctx, 10*time.Millisecond); {
+		for range *busyApplier / time.Millisecond {
+			entries.Go(func() { _, _ = toil.Propose(ctx, group, new(time.Millisecond)) })
+		}
+	}
+}
+
+func processorTime() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // It can't fail for this process.
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
+// startFour starts four sites, on real files and at the latest format.
 func startFour(b *testing.B, setup func(*gossiptest.Site, *consensustest.Node, *gossip.Gossip)) *gossiptest.Mesh {
 	m := gossiptest.Start(b, gossiptest.Options{
-		Sites: []string{"a", "b", "c", "far"}, Nodes: 1, Setup: setup,
-		Configure: func(_ int, cfg *consensus.Config) { cfg.FS, cfg.Dir = vfs.Default, b.TempDir() },
+		Sites: []string{"a", "b", "c", "far"}, Nodes: 1, NodesAt: map[string]int{"far": *farNodes}, Setup: setup,
+		Log:       slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Configure: func(_ int, cfg *consensus.Config) { cfg.FS, cfg.Dir = slowSyncs(), b.TempDir() },
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
-			return append(expiry.Commands(c), backupsCommand(c), copiesCommand(c), displaceCommand(c))
+			return append(expiry.Commands(c), backupsCommand(c), copiesCommand(c), displaceCommand(c), toil)
 		},
 	})
 	for _, s := range m.Sites {
@@ -119,6 +162,22 @@ func slowest(ctx context.Context, b *testing.B, unit string, do func()) {
 	b.ReportMetric(float64(took[len(took)-1].Milliseconds()), unit+"-most")
 }
 
+// profile starts the CPU profile that -return-profile asks for.
+func profile(b *testing.B) (stop func()) {
+	if *profilePath == "" {
+		return func() {}
+	}
+	file, err := os.Create(*profilePath)
+	if err == nil {
+		err = pprof.StartCPUProfile(file)
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = file.Close() })
+	return pprof.StopCPUProfile
+}
+
 func awaitSnapshot(s *gossiptest.Site, id record.ID) {
 	for _, known := s.Lookup(id); !known; _, known = s.Lookup(id) {
 		time.Sleep(2 * time.Millisecond)
@@ -126,7 +185,7 @@ func awaitSnapshot(s *gossiptest.Site, id record.ID) {
 }
 
 // BenchmarkReturn times how long a site, 250 ms from three others, takes to read what it missed in twelve nights. They read its own
-// nights meanwhile. It also times commits at that site, and a fresh record's way between two of the others. Each site is one node.
+// nights meanwhile. It also times commits at that site, and a fresh record's way between two of the others.
 func BenchmarkReturn(b *testing.B) {
 	const nights, way = 12, 125 * time.Millisecond
 	var sent atomic.Int64
@@ -154,7 +213,10 @@ func BenchmarkReturn(b *testing.B) {
 		work.Wait()
 		tonight, missed := near[0].Commit("tonight", time.Now()), uint64(0)
 		near[0].View(func(r kv.Reader) { far.View(func(at kv.Reader) { missed = ledger.Short(at, ledger.Vector(r)) }) })
+		farTonight := far.Commit("tonight", time.Now())
 		sent.Store(0)
+		time.Sleep(2 * time.Second) // The others' compactions end.
+		stopProfile, used := profile(b), processorTime()
 		m.Heal()
 		b.StartTimer()
 
@@ -163,9 +225,15 @@ func BenchmarkReturn(b *testing.B) {
 		work.Go(func() {
 			slowest(caughtUp, b, "ms/record", func() { awaitSnapshot(near[1], near[2].Commit("fresh", time.Now())) })
 		})
+		work.Go(func() { keepBusy(caughtUp, far) })
+		healed := time.Now()
 		awaitSnapshot(far, tonight)
+		b.ReportMetric(time.Since(healed).Seconds(), "s/in")
+		awaitSnapshot(near[1], farTonight)
 		end()
 		work.Wait()
+		stopProfile()
+		b.ReportMetric(float64((processorTime()-used).Microseconds())/float64(missed), "µs/record")
 		b.ReportMetric(float64(missed), "records")
 		b.ReportMetric(float64(sent.Load())/float64(missed), "sent/record")
 	}
@@ -204,6 +272,7 @@ func BenchmarkMassExpiry(b *testing.B) {
 		b.StartTimer()
 
 		began := time.Now()
+		defer profile(b)()
 		freed, end := context.WithCancel(b.Context())
 		work.Go(func() { slowest(freed, b, "ms/commit", func() { first.Commit("local", time.Now()) }) })
 		if err := consensus.InParts(b.Context(), first.Leader().Group, &consensus.Bulk{Least: 100, Most: 200}, going, func(ctx context.Context, part []catalog.Displacement) error {

@@ -84,6 +84,7 @@ func (g *Gossip) take(ctx context.Context, from string, batch ledger.Batch) (*Re
 		return g.takeWith(ctx, intake, g.receiveFresh)
 	}
 	intake.trails = func() bool { return g.trailers.has(from) }
+	g.tally.note(func(t *taken) { t.batches, t.offered = t.batches+1, t.offered+len(batch.Steps) })
 	yields := true
 	reply, err := g.takeWith(ctx, intake, func(ctx context.Context, intake *Intake) (string, error) {
 		if yields && intake.trails() {
@@ -94,6 +95,8 @@ func (g *Gossip) take(ctx context.Context, from string, batch ledger.Batch) (*Re
 	})
 	if err == nil && reply.Taken {
 		g.trailers.note(from, reply.Redundant)
+	} else {
+		g.tally.note(func(t *taken) { t.refused++ })
 	}
 	return reply, err
 }
@@ -163,11 +166,14 @@ func (g *Gossip) receiveBacklog(ctx context.Context, intake *Intake) (problem st
 		}
 	})
 	for size := 1; size > 0 && problem == "" && err == nil; {
-		err = kind.Step(ctx, g.config.Group, func(ctx context.Context, most int) (_ int, err error) {
+		var spent consensus.Spent
+		before := intake.Stored
+		spent, err = kind.TimedStep(ctx, g.config.Group, func(ctx context.Context, most int) (_ int, err error) {
 			intake.Most = most
 			size, problem, err = g.receivePart(ctx, intake)
 			return size, err
 		})
+		g.tally.note(func(t *taken) { t.Add(spent); t.stored += intake.Stored - before })
 	}
 	return problem, err
 }

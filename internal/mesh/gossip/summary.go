@@ -161,7 +161,7 @@ func (g *Gossip) AwaitCatalog(ctx context.Context) error {
 		if progress.Stage != rebuild.Replaying {
 			return nil
 		}
-		if progress.Records > farBehind || !time.Now().Before(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
+		if progress.Records > FarBehind || !time.Now().Before(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
 			return progress.Refusal()
 		}
 	}

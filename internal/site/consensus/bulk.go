@@ -38,12 +38,41 @@ type Bulk struct {
 // Step calls propose, which should make an entry of at most so many items, and returns how many it had.
 // Whatever it proposes under its context waits for the turn of bulk work.
 func (b *Bulk) Step(ctx context.Context, g *Group, propose func(ctx context.Context, most int) (items int, err error)) error {
-	var spent spending
-	items, err := propose(context.WithValue(ctx, bulkKey{}, &spent), g.bulk.size(b))
-	if err == nil && items > 0 {
-		g.bulk.learn(b, items, &spent)
-	}
+	_, err := b.TimedStep(ctx, g, propose)
 	return err
+}
+
+// TimedStep is Step, and says where the time went.
+func (b *Bulk) TimedStep(ctx context.Context, g *Group, propose func(ctx context.Context, most int) (items int, err error)) (Spent, error) {
+	var step spending
+	items, err := propose(context.WithValue(ctx, bulkKey{}, &step), g.bulk.size(b))
+	spent := step.read()
+	if err == nil && items > 0 {
+		g.bulk.learn(b, items, spent)
+	}
+	return spent, err
+}
+
+// Spent is the time that some entries of bulk work took at the node that proposed them.
+type Spent struct {
+	Entries  int
+	Applying time.Duration
+	// InLog is how long the applier idled while they were on their way.
+	InLog time.Duration
+	// AfterOthers is how long it applied other entries meanwhile.
+	AfterOthers time.Duration
+	// Resting is the wait for the turn and for the applier's rest, and ForSlowNodes the further wait for nodes that were behind.
+	Resting, ForSlowNodes time.Duration
+}
+
+// Add adds the time of more entries.
+func (s *Spent) Add(more Spent) {
+	s.Entries += more.Entries
+	s.Applying += more.Applying
+	s.InLog += more.InLog
+	s.AfterOthers += more.AfterOthers
+	s.Resting += more.Resting
+	s.ForSlowNodes += more.ForSlowNodes
 }
 
 // recentParts has sums over the last entries of a Bulk, in which each counts a quarter less than the next.
@@ -62,13 +91,14 @@ func (l *bulkLane) size(b *Bulk) int {
 	return max(b.Least, int(min(r.items*allowed/max(r.cost, 1), 2*r.items/r.entries, float64(b.Most))))
 }
 
-func (l *bulkLane) learn(b *Bulk, items int, spent *spending) {
+func (l *bulkLane) learn(b *Bulk, items int, spent Spent) {
 	const kept = 0.75
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := l.recent[b]
 	l.recent[b] = recentParts{
-		kept*r.entries + 1, kept*r.items + float64(items), kept*r.cost + float64(spent.cost.Load()), kept*r.allowed + float64(spent.allowed.Load()),
+		entries: kept*r.entries + 1, items: kept*r.items + float64(items),
+		cost: kept*r.cost + float64(spent.Applying), allowed: kept*r.allowed + float64(spent.InLog+spent.AfterOthers/4),
 	}
 }
 
@@ -87,8 +117,23 @@ func InParts[T any](ctx context.Context, g *Group, b *Bulk, items []T, propose f
 // bulkKey has the *spending in the context of a Step.
 type bulkKey struct{}
 
-// spending sums the nanoseconds that a Step's entries took to apply, and those that their waits in the log would have allowed.
-type spending struct{ cost, allowed atomic.Int64 }
+// spending sums the time of a Step's entries.
+type spending struct {
+	mu  sync.Mutex
+	sum Spent
+}
+
+func (s *spending) add(more Spent) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sum.Add(more)
+}
+
+func (s *spending) read() Spent {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sum
+}
 
 // bulkLane is where a node's bulk work waits.
 type bulkLane struct {
@@ -126,31 +171,34 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	if !bulk {
 		return propose()
 	}
+	came := time.Now()
 	select {
 	case g.bulk.turn <- struct{}{}:
 		defer func() { <-g.bulk.turn }()
 	case <-ctx.Done():
 		return outcome{}, gaveUp(ctx.Err())
 	}
-	if !g.restBulk(ctx) {
+	restEnds := time.Now().Add(longestRest)
+	if pause := g.bulk.rest() - g.bulk.way; pause > 0 && !wait.Sleep(ctx, pause) {
+		return outcome{}, gaveUp(ctx.Err())
+	}
+	rested := time.Now()
+	if !g.awaitSlowNodes(ctx, restEnds) {
 		return outcome{}, gaveUp(ctx.Err())
 	}
 	began, before := time.Now(), g.bulk.busy.Load()
 	o, err := propose()
 	busy := time.Duration(g.bulk.busy.Load() - before)
-	idle, others := time.Since(began)-busy, busy-o.took
+	idle := time.Since(began) - busy
 	g.bulk.way = min(max(idle, 0), g.bulk.way+g.bulk.way/8+partCost/100)
-	spent.cost.Add(int64(o.took))
-	spent.allowed.Add(int64(idle + others/4))
+	spent.add(Spent{
+		Entries: 1, Applying: o.took, InLog: idle, AfterOthers: busy - o.took, Resting: rested.Sub(came), ForSlowNodes: began.Sub(rested),
+	})
 	return o, err
 }
 
-// restBulk waits until the applier has had its rest and no node is behind, or for longestRest. It returns false if ctx ends first.
-func (g *Group) restBulk(ctx context.Context) bool {
-	ends := time.Now().Add(longestRest)
-	if pause := g.bulk.rest() - g.bulk.way; pause > 0 && !wait.Sleep(ctx, pause) {
-		return false
-	}
+// awaitSlowNodes waits until no node is behind, but not past a time. It returns false if ctx ends first.
+func (g *Group) awaitSlowNodes(ctx context.Context, ends time.Time) bool {
 	for time.Now().Before(ends) && g.anyBehind() {
 		if !wait.Sleep(ctx, min(partCost, time.Until(ends))) {
 			return false

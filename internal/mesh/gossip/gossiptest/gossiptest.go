@@ -3,7 +3,9 @@
 package gossiptest
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -27,6 +29,10 @@ type Options struct {
 	Sites []string
 	// Nodes is the size of each site, 3 by default.
 	Nodes int
+	// NodesAt has the sites of other sizes.
+	NodesAt map[string]int
+	// Log takes what gossip logs.
+	Log *slog.Logger
 	// Loopback puts the nodes on real sockets, for callers that make their own clients, as the command line does.
 	Loopback bool
 	// Commands and Setup add to each site's group and to each node.
@@ -114,7 +120,7 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 	}
 	s.Site = consensustest.New(tb, consensustest.Options{
 		Configure: options.Configure,
-		Site:      c.Site, Nodes: options.Nodes, Mesh: m.Mesh,
+		Site:      c.Site, Nodes: cmp.Or(options.NodesAt[c.Site], options.Nodes), Mesh: m.Mesh,
 		Commands: rules.Commands, OnColdStart: rules.OnColdStart, OnNewLeader: rules.OnNewLeader,
 		Guard: func(caller trust.Identity) error {
 			if _, cut := m.cuts.Load([2]string{c.Site, caller.Site}); cut && caller.Role == trust.Node {
@@ -128,7 +134,7 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 				return
 			}
 			g := gossip.New(gossip.Config{
-				Catalog: c, Group: n.Group, Mux: n.Mux, Client: n.Client, Creds: n.Creds, Settle: options.Settle,
+				Catalog: c, Group: n.Group, Mux: n.Mux, Client: n.Client, Creds: n.Creds, Settle: options.Settle, Log: siteLog(options.Log, c.Site),
 				AlonePatience: time.Nanosecond, Readable: func() bool { return options.Readable == nil || options.Readable(s) },
 			})
 			s.gossips.Store(n, g)
@@ -146,6 +152,10 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 	}
 	m.Sites = append(m.Sites, s)
 	return s
+}
+
+func siteLog(log *slog.Logger, site string) *slog.Logger {
+	return cmp.Or(log, slog.New(slog.DiscardHandler)).With("site", site)
 }
 
 // Cut makes a site and each of the others refuse one another.
