@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -60,10 +58,7 @@ type Gossip struct {
 	// pausedUntil, if set, is when this node takes records again.
 	pausedUntil atomic.Pointer[time.Time]
 
-	// backlogTurn is held by the batch of a backlog that this node is committing.
-	backlogTurn *semaphore.Weighted
-	trailers    trailers
-	tally       tally
+	backlogs *backlogs
 
 	config   Config
 	commands commands
@@ -77,8 +72,7 @@ type Gossip struct {
 // New serves the other sites on config.Mux. Run sends to them.
 func New(config Config) *Gossip {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	g := &Gossip{config: config, commands: newCommands(config.Catalog), backlogTurn: semaphore.NewWeighted(1)}
-	g.tally.log = config.Log
+	g := &Gossip{config: config, commands: newCommands(config.Catalog), backlogs: newBacklogs(config)}
 	g.callers = rpc.WatchCallers(config.Mux)
 	callersMethod.Handle(config.Mux, g.serveCallers)
 	listedMethod.Handle(config.Mux, g.serveListed)

@@ -17,6 +17,10 @@ type Request struct {
 	Batch ledger.Batch  `cbor:"2,keyasint,omitzero"`
 	// Pull, if set, is all that the sender holds, and asks for what it lacks.
 	Pull *ledger.Progress `cbor:"3,keyasint,omitzero"`
+	// BytesAhead counts the records of earlier requests that await their replies. The sender allows time for those too.
+	BytesAhead int `cbor:"4,keyasint,omitzero"`
+	// FarBehind means that the batch is part of a backlog of over FarBehind records.
+	FarBehind bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Reply tells the sender what the receiver now holds.
@@ -70,7 +74,7 @@ const (
 	maxBytesInFlight = 512 << 10
 	maxWidth         = 4
 	briskReply       = 750 * time.Millisecond
-	// Its batches grow with that, so that leastBatches fill it. No entry of the peer's log has more than one.
+	// Its batches grow with that, so that leastBatches fill it.
 	leastBatches = 16
 )
 
@@ -109,8 +113,6 @@ type Link struct {
 	relayAll bool
 	// redundant means that the peer gets the same backlog sooner from another site.
 	redundant bool
-	// replaying means that the peer's last reply said so, and that it has taken a batch since the last failure.
-	replaying bool
 	// attempt counts the times that expected was taken back. A refusal of an
 	// earlier attempt's request has been dealt with already.
 	attempt int
@@ -240,7 +242,7 @@ func (l *Link) unsent(r kv.Reader) []ledger.Step {
 	have := l.follow(r)
 	l.relayAll = l.relayAll && l.backlog || lead(have, l.expected) > FarBehind
 	batch, expected := ledger.Missing(r, ledger.Peer{
-		Confirmed: l.confirmed, Expected: l.expected, Among: have, Upcoming: l.upcoming, ExtraBytes: l.extraBytes(),
+		Confirmed: l.confirmed, Expected: l.expected, Among: have, Upcoming: l.upcoming, ExtraBytes: l.widened / leastBatches,
 		Hears: func(site string) bool { return site != l.site && !l.relay[site] && !l.relayAll },
 	})
 	l.expected, l.backlog = expected, !expected.Covers(have)
@@ -250,14 +252,6 @@ func (l *Link) unsent(r kv.Reader) []ledger.Step {
 		return l.probe() // A long run was passed over. Ask before passing over more.
 	}
 	return batch.Steps
-}
-
-// extraBytes returns by how much the next batch is to be larger than usual. A peer that replays takes one in each turn, however slow.
-func (l *Link) extraBytes() int {
-	if l.replaying {
-		return (maxWidth - 1) * maxBytesInFlight / leastBatches
-	}
-	return l.widened / leastBatches
 }
 
 // lead returns how many records one vector has that another lacks.
@@ -278,6 +272,7 @@ func (l *Link) probe() []ledger.Step {
 
 func (l *Link) send(now time.Time, request Request) *Exchange {
 	request.Since, request.Batch.To = l.at, l.at.Log
+	request.BytesAhead, request.FarBehind = l.bytesInFlight, l.relayAll
 	x := &Exchange{Request: request, attempt: l.attempt, size: sizeOf(request.Batch.Steps), sent: now}
 	l.inFlight, l.bytesInFlight, l.lastSent = l.inFlight+1, l.bytesInFlight+x.size, now
 	x.Bytes = l.bytesInFlight
@@ -325,7 +320,6 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 		l.takeBack()
 	}
 	l.redundant = reply.Redundant && l.relayAll && l.backlog
-	l.replaying = reply.Replaying && reply.Taken && !l.redundant && (l.replaying || x.size > 0)
 	switch {
 	case !l.backlog || l.redundant:
 		l.widened = 0
@@ -374,7 +368,7 @@ func (l *Link) end(x *Exchange) {
 }
 
 func (l *Link) takeBack() {
-	l.expected, l.examined, l.widened, l.replaying = maps.Clone(l.confirmed), 0, 0, false
+	l.expected, l.examined, l.widened = maps.Clone(l.confirmed), 0, 0
 	l.attempt++
 }
 

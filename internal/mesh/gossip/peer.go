@@ -310,7 +310,7 @@ func (p *peer) refresh(ctx context.Context, way route, needed bool, stale <-chan
 func (p *peer) exchange(ctx context.Context, way route, x *Exchange, timeout time.Duration) result {
 	done := call(ctx, way, x, timeout)
 	if done.err == nil && done.reply.Pulled != nil {
-		taken, err := p.take(ctx, p.name, *done.reply.Pulled)
+		taken, err := p.take(ctx, p.name, &Request{Batch: *done.reply.Pulled})
 		done.err = err
 		if err == nil && taken.Problem != "" {
 			done.reply.Problem = "its records are refused here: " + taken.Problem

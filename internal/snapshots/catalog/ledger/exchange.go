@@ -71,11 +71,16 @@ type Step struct {
 	decoded *record.Record
 }
 
-func (s *Step) decode() (_ *record.Record, err error) {
+// decode writes to the step only the first time that it succeeds, so goroutines may share a step that has been through it.
+func (s *Step) decode() (*record.Record, error) {
 	if s.decoded == nil {
-		s.decoded, err = s.Record.Decode()
+		decoded, err := s.Record.Decode()
+		if err != nil {
+			return nil, err
+		}
+		s.decoded = decoded
 	}
-	return s.decoded, err
+	return s.decoded, nil
 }
 
 // lifeWork is what it costs to expire or free a life, in the bytes of commits that cost as much.
@@ -115,8 +120,7 @@ type Upcoming struct {
 	site           string
 }
 
-// The bounds of a batch. One record may take it past maxBatchBytes. A batch is
-// one Raft entry at the receiver, and its own commits wait while it is applied.
+// The bounds of a batch. One record may take it past maxBatchBytes.
 const (
 	maxBatchBytes   = 32 << 10
 	maxBatchRecords = 4096
@@ -223,6 +227,27 @@ func Verify(keyOf Keys, r kv.Reader, steps []Step) {
 			steps[i].verified = signedByAuthor(keyOf, r, step.Record, rec)
 		}
 	}
+}
+
+// Held counts the leading steps that bring the site nothing, and lack nothing. It returns their authors as Sift does.
+func Held(r kv.Reader, steps []Step) (held int, authors map[string]bool) {
+	heads, authors := record.Vector{}, map[string]bool{}
+	for ; held < len(steps) && Short(r, steps[held].After) == 0; held++ {
+		if len(steps[held].Record) == 0 {
+			continue
+		}
+		rec, err := steps[held].decode()
+		if err != nil {
+			break
+		}
+		if !heads.Has(rec.At) {
+			if heads[rec.At.Log] = HeadOf(r, rec.At.Log).Seq; !heads.Has(rec.At) {
+				break
+			}
+		}
+		authors[rec.Site] = false
+	}
+	return held, authors
 }
 
 // Sift lets a receiver keep duplicates and premature records out of its Raft log.
