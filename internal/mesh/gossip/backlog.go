@@ -63,6 +63,10 @@ type line struct {
 	active int
 }
 
+func (l *line) remove(q *queued) {
+	l.waiting = slices.DeleteFunc(l.waiting, func(other *queued) bool { return other == q })
+}
+
 // queued is a batch in a line.
 type queued struct {
 	from string
@@ -103,7 +107,7 @@ func (g *Gossip) takeBacklog(ctx context.Context, from string, request *Request)
 		g.verify(ctx, q)
 	}
 	b.withLine(from, func(l *line) { l.waiting = append(l.waiting, q) })
-	defer b.withLine(from, func(l *line) { l.waiting = slices.DeleteFunc(l.waiting, func(other *queued) bool { return other == q }) })
+	defer b.withLine(from, func(l *line) { l.remove(q) })
 
 	intake, yields := NewIntake(g.config.Catalog.Mesh, q.batch), true
 	reply, err = g.takeWith(ctx, intake, func() bool { return b.moves(from) }, func(ctx context.Context, intake *Intake) (string, error) {

@@ -88,6 +88,7 @@ func New(config Config) *Gossip {
 
 // Run keeps a link to every other site whenever this node leads, until ctx ends.
 func (g *Gossip) Run(ctx context.Context) {
+	defer g.backlogs.tally.close()
 	g.config.Group.WhileLeader(ctx, g.lead)
 }
 

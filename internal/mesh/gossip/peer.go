@@ -311,7 +311,9 @@ func (p *peer) exchange(ctx context.Context, way route, x *Exchange, timeout tim
 	done := call(ctx, way, x, timeout)
 	if done.err == nil && done.reply.Pulled != nil {
 		taken, err := p.take(ctx, p.name, &Request{Batch: *done.reply.Pulled})
-		done.err = err
+		if !errors.As(err, new(tooSlow)) { // That is no fault of the link, and the next pull brings the records again.
+			done.err = err
+		}
 		if err == nil && taken.Problem != "" {
 			done.reply.Problem = "its records are refused here: " + taken.Problem
 		}

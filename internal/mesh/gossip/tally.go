@@ -22,9 +22,8 @@ type taken struct {
 
 // tally adds those counts up between two lines of the log.
 type tally struct {
-	log *slog.Logger
-
 	mu          sync.Mutex
+	log         *slog.Logger
 	sum         taken
 	first, last time.Time
 	idle        *time.Timer
@@ -53,10 +52,18 @@ func (t *tally) end() {
 	t.write()
 }
 
+// close writes the last line.
+func (t *tally) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.write()
+	t.log = slog.New(slog.DiscardHandler)
+}
+
 // write needs the mutex. It passes over the small bursts of every night.
 func (t *tally) write() {
 	s, took := t.sum, t.last.Sub(t.first)
-	if s.offered > FarBehind || s.offered > 0 && took >= tallyEvery && s.refused > 0 {
+	if s.offered > FarBehind/4 && (took >= tallyIdle || s.offered > FarBehind) {
 		ms := func(d time.Duration) time.Duration { return d.Round(time.Millisecond) }
 		t.log.Info("read a backlog of catalog records", "took", ms(took), "sent", s.offered, "new", s.stored,
 			"batches", s.batches, "refused", s.refused, "entries", s.Entries, "signatures", ms(s.signatures), "applying", ms(s.Applying),
