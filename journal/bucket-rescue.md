@@ -27,4 +27,8 @@ An upload's bytes are offered while it runs, and its key follows with the next s
 | Hold the bytes back until their list has crossed | Not built. No bytes would be nameless, but no object would be safe sooner, and most later. |
 | Confirm a write only once another site has its key | Not built. A site that is cut off must take writes. |
 
+No design can name every such object. The parts of an upload cross, the link is cut, and the client then completes the upload, which its site must confirm. The other site has every byte, but which parts make the object, and under which condition, was decided after the cut.
+A copy, or a PUT of bytes that the mesh already has, is the same case: its bytes crossed before anyone asked for it. So an object has wholly crossed only once its key has, and all that a design can do is to keep that lag short.
+It is a second or two, and [ten in a long outage](bugs/keys-lagged-minutes-behind-their-bytes.md). Sending each key with its bytes would save those seconds for plain PUTs. It would take a second journal at every other site, with its own roots for collection, and was not built.
+
 So the newest list is fetched at once, [even at a full site](bugs/full-site-names-no-arrived-objects.md), and the rest is the lag of any copy.

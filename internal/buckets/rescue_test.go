@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/buckets/census"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -19,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -235,5 +237,83 @@ func TestTheReportLearnsHowFarItsOwnSiteIsBehind(t *testing.T) {
 				t.Errorf("the bucket is %+v", got)
 			}
 		})
+	})
+}
+
+// keeps reports whether the bucket, or else a restore point of a clash, has an object.
+func (s site) keeps(key string, data []byte) bool {
+	s.t.Helper()
+	places := []bucket.ID{id}
+	for _, point := range s.clashPoints() {
+		opened := bucket.ID{Owner: id.Owner, Name: "point-" + point.ID.Short()}
+		meshtest.Ask(s.Site, api.OpenBucketPoint, api.OpenBucketPointRequest{Point: point.ID.String(), As: opened.Name, Removed: true})
+		places = append(places, opened)
+	}
+	for _, place := range places {
+		got, err := s.getFrom(s.Follower(), place, key)
+		if !errors.Is(err, s3err.NoSuchKey) {
+			s.must(err)
+			return bytes.Equal(got, data)
+		}
+	}
+	return false
+}
+
+// crossThenLose puts an object at the first of two sites, and calls crossed once the second has its bytes. The first
+// is lost when the function that crossed returns has ended, after the put. It reports whether the object is left.
+func crossThenLose(t *testing.T, crossed func(a, b site) (confirmed func())) bool {
+	m, all := meshtest.Start(t, meshtest.Options{Sites: 2, Trash: time.Hour, Capacity: 48 << 20})
+	a := site{Site: all[0], t: t, all: all}
+	b, small := a.other(1), noise(1, 10_000)
+	a.Eventually("the bucket", func() bool { return a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}) == nil })
+	a.put("first", []byte("first"))
+	b.await("first", "first")
+	var confirmed func()
+	_, err := a.tryWith(small, func(span bucket.Span) bucket.Change {
+		b.Eventually("the bytes to cross", func() bool { return b.presence(small).State == store.Durable })
+		confirmed = crossed(a, b)
+		return bucket.Put{Key: "small", Object: bucket.Object{Size: span.Size}, Data: span}
+	})
+	a.must(err)
+	confirmed()
+	m.Cut(m.Sites[0], m.Sites[1])
+	meshtest.Ask(b.Site, api.RetireSites, api.RetireRequest{Sites: []string{a.Catalog.Site}})
+	time.Sleep(15 * time.Second)
+	return b.keeps("small", small)
+}
+
+func TestAnObjectOutlivesItsSiteThoughHostsHaveUsedTheOthersLastRoom(t *testing.T) {
+	t.Parallel()
+	for name, eighthsLeft := range map[string]uint64{"an eighth is used": 7, "most is used": 3} {
+		virtual.Run(t, name, func(t *testing.T) {
+			kept := crossThenLose(t, func(a, b site) func() {
+				b.fill()
+				space := func() store.Space { return b.Lead().Store.Capacity.Space(t.Context()) }
+				for seed := byte(2); space().Free > space().Kept()/8*eighthsLeft; seed++ {
+					b.must(b.Lead().Store.Writer.Write(t.Context(), block.Build([]chunk.Chunk{chunk.New(noise(seed, 100_000))})))
+				}
+				a.put("large", noise(0, 1<<20))
+				return func() { time.Sleep(10 * time.Second) }
+			})
+			if !kept {
+				t.Error("the object is in no restore point")
+			}
+		})
+	}
+}
+
+// After many unfreed seals a bucket is sealed seldom, and the site that is behind has none of the last ones.
+func TestASiteThatIsBehindLearnsNewKeysThoughSealsPileUp(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, _ := start(t, 2, bucket.Settings{})
+		a.sendNoData()
+		a.put("large", noise(0, 1<<20))
+		a.makeManySeals()
+		for _, key := range []string{"first", "second", "third"} {
+			a.put(key, nil)
+			if time.Sleep(buckets.SealAwaited + 2*time.Second); !new(a.head()).IsSealed() {
+				t.Fatalf("no seal names the %s object", key)
+			}
+		}
 	})
 }

@@ -2,6 +2,7 @@ package buckets
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ const (
 	// sealEvery is the least time between the starts of two seals of a bucket.
 	sealEvery = time.Second
 	// No seal is freed while a member is away. So a bucket with more than manySeals is sealed every
-	// sealAwaited while another site has its last seal and awaits the next, and otherwise every sealSlowly.
+	// sealAwaited while another site has its last seal or a keeper is in contact, and otherwise every sealSlowly.
 	manySeals, sealAwaited, sealSlowly = 500, 10 * time.Second, 5 * time.Minute
 	// stepBytes of new objects are sealed as if they were awaited, since a site that catches up can show only whole seals.
 	stepBytes = 256 << 20
@@ -75,6 +76,8 @@ func (s *Store) interval(id bucket.ID) (interval time.Duration) {
 			interval = sealEvery
 		} else if last, _ := c.Snapshots.Lookup(r, h.Seal); len(last.Sites) > 1 || h.Backlog.Bytes >= s.stepBytes {
 			interval = sealAwaited
+		} else if slices.ContainsFunc(c.Mesh.Keepers(r, id.Owner), s.Replicator.Gossip.InContact) {
+			interval = sealAwaited // The bytes of new objects cross even to a site that is behind, and only a seal names them.
 		} else {
 			interval = s.sealSlowly
 		}

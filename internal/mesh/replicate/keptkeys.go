@@ -10,13 +10,16 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 )
 
 const (
-	// A full site stores lists of keys until one part in keysShare of the room that it keeps for its hosts is in use.
+	// A full site stores lists of keys until they have one part in keysShare of the room that its hosts have left.
 	keysShare = 16
+	// keysOverhead is more than a pack takes on the disks beside its blocks.
+	keysOverhead = 16 << 10
 	// keysBatch is how many bytes of a list it stores together.
 	keysBatch = 128 << 10
 )
@@ -26,7 +29,7 @@ func (d *director) storeInKeptRoom(ctx context.Context, seal record.ID) error {
 	if err := d.roomForKeys(ctx); err != nil {
 		return err
 	}
-	nodes := &keptNodes{write: d.Store.Writer.Write, room: d.roomForKeys}
+	nodes := &keptNodes{write: d.writeKeys, room: d.roomForKeys}
 	err := d.walkSeal(ctx, seal, nodes, func(manifest.Item) error { return nil })
 	return cmp.Or(nodes.store(d.ctx), err) // A part of a list names some objects too.
 }
@@ -73,10 +76,31 @@ func (d *director) walkSeal(ctx context.Context, seal record.ID, nodes *keptNode
 	})
 }
 
+var errNoRoomForKeys = rpc.Errorf(rpc.Full, "lists of keys have had their share of the room that the site keeps for its own hosts")
+
+// roomForKeys counts what the lists have taken, and not what is in use. The first lists name the last
+// objects that had room, so they must come whatever the site's hosts have written meanwhile.
 func (d *director) roomForKeys(ctx context.Context) error {
 	space := d.Store.Capacity.Space(ctx)
-	space.Free += space.Kept() / keysShare
-	return space.TakesCopies(0)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if space.TakesCopies(0) != nil && d.keys >= (space.Free+d.keys)/keysShare {
+		return errNoRoomForKeys
+	}
+	return nil
+}
+
+func (d *director) writeKeys(ctx context.Context, blocks []block.Block) error {
+	if err := d.Store.Writer.Write(ctx, blocks); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.keys += keysOverhead
+	for _, b := range blocks {
+		d.keys += uint64(len(b.Encoded))
+	}
+	return nil
 }
 
 // keptNodes is a source of manifest nodes that stores those which it has to get from other sites.

@@ -30,6 +30,8 @@ type fullness struct {
 	closed bool
 	// leave is the room that the admitted snapshot may not take.
 	leave uint64
+	// keys is the room that lists of keys have taken since the site became full.
+	keys uint64
 }
 
 // noteFull needs the director's mutex.
