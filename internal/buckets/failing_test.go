@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets/across"
 	"github.com/meshvault/meshvault/internal/buckets/census"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -77,5 +79,34 @@ func TestAMergeThatKeepsFailingIsLoggedAndWarnedOfUntilItSucceeds(t *testing.T) 
 		a.await("theirs", "")
 		a.Eventually("the warning to end", func() bool { return a.bucketWarnings() == "" })
 		b.Eventually("a not to be behind", func() bool { return b.lagOf(a) == 0 })
+	})
+}
+
+func TestASiteThatCannotSwitchToASealCountsAsBehind(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, _ := start(t, 2, bucket.Settings{})
+		b := a.other(1)
+		a.put("first", nil)
+		b.await("first", "")
+		time.Sleep(5 * time.Second) // The first restore point is made.
+		release := b.holdSeals()
+		for range 12 { // The older seals expire meanwhile.
+			a.apply(putOf("k", "new"))
+			time.Sleep(5 * time.Second)
+		}
+		if lag := a.lagOf(b); b.etagOf("k") != "" || lag < 55*time.Second || lag > 65*time.Second {
+			t.Errorf("the site has %q, and counts as %v behind", b.etagOf("k"), lag)
+		}
+		a.View(func(r kv.Reader) {
+			elsewhere, _ := across.StandingElsewhere(r, a.Catalog, id, time.Now())
+			if lag := elsewhere.Behind[b.Catalog.Site]; lag < 55*time.Second || !across.Unmerged(r, a.Catalog, id, b.Catalog.Site) {
+				t.Errorf("a site that is no keeper would count it as %v behind, or as having all writes", lag)
+			}
+		})
+		release()
+		a.Eventually("the site to have caught up", func() bool { return a.lagOf(b) == 0 })
+		if got := b.etagOf("k"); got != "new" {
+			t.Errorf("the site is not behind, and has %q", got)
+		}
 	})
 }

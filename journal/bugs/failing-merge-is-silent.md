@@ -13,4 +13,4 @@ Counting the rest as a failure was not built, since a bucket gets its restore po
 
 **Cost.** At a site with buckets, `status` makes one more call to the leader.
 
-**Left.** Only that site's `status` warns, and the figures still count listed seals. A new leader counts from zero. A merge that hangs is no failure.
+**Left.** Only that site's `status` warns, a new leader counts from zero, and a merge that hangs is no failure. But in all these cases [the figures now show the site as behind](site-that-cannot-switch-looked-up-to-date.md).

@@ -31,6 +31,9 @@ func StandingElsewhere(r kv.Reader, c *catalog.Catalog, id bucket.ID, now time.T
 				f.Behind[site] = max(now.Sub(e.Snapshot.Time), time.Millisecond)
 			}
 		}
+		if s, stalled := stallAt(r, id, site); stalled && f.Behind[site] > 0 {
+			f.Behind[site] = max(f.Behind[site], now.Sub(s.Since))
+		}
 	}
 	return f, newest
 }

@@ -2,6 +2,7 @@ package across
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -44,6 +45,7 @@ func (s *Service) lead(ctx context.Context) {
 	defer s.tender.CompareAndSwap(t, nil)
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { t.tellOfStalls(ctx, a) })
 	ended := make(chan struct{}, 1)
 	for wait.Sleep(ctx, pause) {
 		changed := s.Group.Changed()
@@ -104,6 +106,19 @@ func (a *agenda) take(now time.Time) (ready []bucket.ID, idle time.Duration) {
 		}
 	}
 	return ready, idle
+}
+
+// unfinished returns the buckets that are being tended, or that wait for a worker or another try.
+func (a *agenda) unfinished() map[bucket.ID]bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	ids := maps.Clone(a.running)
+	for id, at := range a.due {
+		if a.retry[id] > 0 || at.Before(time.Now()) {
+			ids[id] = true
+		}
+	}
+	return ids
 }
 
 // finish takes the result of tend, and returns the wait before another try if that failed.

@@ -67,6 +67,9 @@ func oldestLacking(r kv.Reader, c *catalog.Catalog, id bucket.ID, head *journal.
 		return head.State.Info().Created
 	}
 	oldest := shown.Snapshot.Time
+	if s, stalled := stallAt(r, id, site); stalled && s.Since.Before(oldest) { // The seals that it lists expire all the same.
+		oldest = s.Since
+	}
 	lacks := func(e *catalog.Entry) bool {
 		state, err := tree.StateOf(&e.Snapshot)
 		lacking := err != nil || !state.Writes.Within(has)
@@ -100,6 +103,9 @@ func writesAt(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (has r
 	if len(tips) == 0 {
 		return record.Vector{}, newest
 	}
+	if s, stalled := stallAt(r, id, site); stalled {
+		tips = append(tips, s.Shown)
+	}
 	has = tips[0]
 	for _, other := range tips[1:] {
 		for log, seq := range has {
@@ -109,10 +115,11 @@ func writesAt(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (has r
 	return has, newest
 }
 
-// Unmerged reports whether a site lists seals of a bucket that it has yet to merge.
+// Unmerged reports whether a site lists seals of a bucket that it has yet to merge, or has failed to switch to.
 func Unmerged(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) bool {
 	tips, _ := tipsAt(r, c, id, site)
-	return len(tips) > 1
+	_, stalled := stallAt(r, id, site)
+	return len(tips) > 1 || stalled
 }
 
 // tipsAt returns the writes of each seal that a site lists and that no other there covers, and the Order of the newest.
