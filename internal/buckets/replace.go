@@ -3,6 +3,7 @@ package buckets
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,17 +45,27 @@ type Next struct {
 // Replace changes a bucket's tree in one entry of the site's log. It holds back the bucket's writes, seals them, and calls choose.
 // If that takes long, writes go on, and another round takes them in. Only the leader can hold writes back: elsewhere they can make it fail.
 func (s *Store) Replace(ctx context.Context, id bucket.ID, choose Chooser) error {
+	return s.replace(ctx, id, choose, false)
+}
+
+// Rewrite is Replace for a Chooser that makes a State, and may do without objects that are lost.
+// If those keep the last writes from being sealed, it is given a state that has these writes beyond its seal.
+func (s *Store) Rewrite(ctx context.Context, id bucket.ID, choose Chooser) error {
+	return s.replace(ctx, id, choose, s.Group.Format() >= journal.ReplaceFormat)
+}
+
+func (s *Store) replace(ctx context.Context, id bucket.ID, choose Chooser, overLoss bool) error {
 	endSealing, err := s.sealing.hold(ctx, id)
 	if err != nil {
 		return err
 	}
 	defer endSealing()
-	if s.waitsForDeletes(id) { // A try would only hold those back.
+	if !overLoss && s.waitsForDeletes(id) { // A try would only hold those back.
 		return errLostObjects
 	}
 	for hold := s.firstHold; ; {
 		began := time.Now()
-		next, err := s.round(ctx, id, choose, hold)
+		next, err := s.round(ctx, id, choose, hold, overLoss)
 		switch {
 		case errors.Is(err, errVoided) && time.Since(began) >= longestHold:
 			return errKeepsChanging
@@ -65,17 +76,26 @@ func (s *Store) Replace(ctx context.Context, id bucket.ID, choose Chooser) error
 			choose = next
 		}
 		hold = min(2*max(hold, time.Since(began)), longestHold)
-		if err := s.seal(ctx, id, sealOptions{mayBorrow: true}); err != nil { // This leaves few to seal while writes wait.
+		if _, err := s.sealForRound(ctx, id, overLoss); err != nil { // This leaves few to seal while writes wait.
 			return err
 		}
 	}
+}
+
+// sealForRound seals a bucket's writes. With overLoss it is no failure that lost objects prevent that.
+func (s *Store) sealForRound(ctx context.Context, id bucket.ID, overLoss bool) (sealed bool, _ error) {
+	err := s.seal(ctx, id, sealOptions{mayBorrow: true})
+	if overLoss && errors.Is(err, errLostObjects) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // errVoided says that a round has outlasted its hold, and that a write has made it void.
 var errVoided = errors.New("a write has overtaken the round")
 
 // round returns the next round, or nil if none is needed.
-func (s *Store) round(ctx context.Context, id bucket.ID, choose Chooser, hold time.Duration) (Chooser, error) {
+func (s *Store) round(ctx context.Context, id bucket.ID, choose Chooser, hold time.Duration, overLoss bool) (Chooser, error) {
 	resumeWrites, err := s.deciding.hold(ctx, id)
 	if err != nil {
 		return nil, err
@@ -84,13 +104,16 @@ func (s *Store) round(ctx context.Context, id bucket.ID, choose Chooser, hold ti
 	defer resumeWrites()
 	holding := time.AfterFunc(hold, resumeWrites)
 	defer holding.Stop()
-	if err := s.seal(ctx, id, sealOptions{mayBorrow: true}); err != nil {
+	isSealed, err := s.sealForRound(ctx, id, overLoss)
+	if err != nil {
 		return nil, err
 	}
-	var h journal.Head
-	s.Group.Look(func(r kv.Reader) { h = journal.Load(r, id) })
 	nodes := s.newNodes(ctx, id)
 	defer nodes.close()
+	h, err := s.headForRound(ctx, nodes, id, isSealed)
+	if err != nil {
+		return nil, err
+	}
 	next, err := choose(ctx, h.Seal, h.State, nodes)
 	if err == nil {
 		err = s.advance(ctx, nodes, id, &h, next)
@@ -111,6 +134,23 @@ func (s *Store) round(ctx context.Context, id bucket.ID, choose Chooser, hold ti
 	}
 	state, err := tree.StateOf(&sealed.Snapshot) // It may have been mended.
 	return next.CatchUp(sealed.ID, state), err
+}
+
+// headForRound returns a bucket's head. Unless its writes could be sealed, that has the State and SealedPage which their seal would give it.
+func (s *Store) headForRound(ctx context.Context, nodes *nodes, id bucket.ID, sealed bool) (h journal.Head, err error) {
+	var writes []tree.Write
+	s.Group.Look(func(r kv.Reader) {
+		if h = journal.Load(r, id); !sealed {
+			writes, h.SealedPage = slices.Collect(s.Journal.Writes(r, id, h.SealedPage, h.LastPage)), h.LastPage
+		}
+	})
+	if len(writes) == 0 {
+		return h, nil
+	}
+	if h.State, err = tree.Apply(ctx, nodes, h.State, writes, nodes.Emit); err != nil {
+		return h, err
+	}
+	return h, nodes.Flush(ctx)
 }
 
 func (s *Store) advance(ctx context.Context, nodes *nodes, id bucket.ID, h *journal.Head, next Next) (err error) {

@@ -1,6 +1,7 @@
 package buckets_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -135,5 +136,69 @@ func TestARevertToAnEmptyPointBringsTheBucketBack(t *testing.T) {
 		_, err := s.revert(point)
 		s.must(err)
 		s.put("k", nil)
+	})
+}
+
+func TestARevertNamesASiteThatIsDownWithWritesThatHadNotCrossed(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, m := start(t, 2, bucket.Settings{})
+		b := a.other(1)
+		a.put("k", []byte("good"))
+		point := a.keep()
+		b.await("k", "good")
+		b.put("k", []byte("spoilt"))
+		a.await("k", "spoilt")
+		b.sendNoData()
+		b.put("large", noise(1, 1<<20))
+		b.awaitSeal()
+		a.Eventually("the seal's record", func() bool {
+			_, known := a.Lookup(b.head().Seal)
+			return known
+		})
+		m.Cut(m.Sites[0], m.Sites[1])
+		if done, err := a.revert(point); err != nil || !slices.Equal(done.Unheard, []string{b.Catalog.Site}) {
+			t.Fatalf("the revert gives %+v, %v", done, err)
+		}
+		a.has("k", []byte("good"))
+		a.Intercept(nil)
+		b.Intercept(nil)
+		m.Heal()
+		b.await("k", "good")
+	})
+}
+
+func TestARevertTakesBackTheWritesThatWaitBehindALostObject(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		s.awaitFormat()
+		s.put("good", noise(2, 100))
+		point, doomed := s.keep(), noise(1, 3000)
+		release := s.holdSeals()
+		v := s.put("doomed", doomed)
+		s.lose(doomed)
+		s.put("good", noise(3, 100))
+		s.put("later", noise(4, 100))
+		release()
+		s.awaitLost(v)
+
+		if done, err := s.revert(point); err != nil || done.Changed != 3 {
+			t.Fatalf("the revert gives %+v, %v", done, err)
+		}
+		s.has("good", noise(2, 100))
+		if objects, _ := new(s.head()).Totals(); objects != 1 {
+			t.Errorf("the bucket has %d objects", objects)
+		}
+		if !slices.ContainsFunc(s.points(), func(p api.BucketPoint) bool {
+			opened := bucket.ID{Owner: id.Owner, Name: "point-" + p.ID.Short()}
+			meshtest.Ask(s.Site, api.OpenBucketPoint, api.OpenBucketPointRequest{Point: p.ID.String(), As: opened.Name, Removed: true})
+			got, _ := s.getFrom(s.Follower(), opened, "later")
+			return bytes.Equal(got, noise(4, 100))
+		}) {
+			t.Error("no restore point has the write that had waited")
+		}
+		s.put("next", noise(5, 100))
+		s.awaitSeal()
+		s.has("next", noise(5, 100))
+		s.isWhole()
 	})
 }

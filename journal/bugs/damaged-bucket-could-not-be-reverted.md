@@ -10,4 +10,4 @@
 
 **Test.** `TestABucketThatHasLostAnObjectCanBeReverted`.
 
-**Left.** A bucket whose later writes wait behind a lost object can't be sealed, and so can't be reverted until that object is deleted. The error says so.
+A bucket whose later writes wait behind a lost object needed [another fix](revert-refused-behind-a-lost-object.md).

@@ -46,14 +46,13 @@ func (s *Service) sealAtLeader(ctx context.Context, id *bucket.ID) (*lastWrites,
 func (s *Service) awaitAllWrites(ctx context.Context, id bucket.ID) (unheard []string, _ error) {
 	answers, unheard := s.askForWrites(ctx, id)
 	for deadline := time.Now().Add(catchUpPatience); ; {
-		ahead, err := s.sitesAhead(ctx, id, answers)
+		ahead, err := s.sitesAhead(ctx, id, answers, unheard)
 		if err != nil || ahead == nil {
 			return unheard, err
 		}
 		if time.Now().After(deadline) || !wait.Sleep(ctx, catchUpPatience/50) {
 			return nil, rpc.Errorf(rpc.Conflict, "site %s has yet to take in writes to bucket %s that these sites have: %v; "+
-				"stop the bucket's program, and run this with the --site that it wrote to, or once `meshvault bucket list` shows no site behind; "+
-				"if that site is down, read the point with `meshvault bucket open` until it is back or retired",
+				"stop the bucket's program, and run this with the --site that it wrote to, or once `meshvault bucket list` shows no site behind",
 				s.Catalog.Site, id.Name, ahead)
 		}
 	}
@@ -94,7 +93,8 @@ func (s *Service) askForWrites(ctx context.Context, id bucket.ID) (answers map[s
 }
 
 // sitesAhead returns the sites that have writes which this one does not show, by their answers and by the seals that may yet come.
-func (s *Service) sitesAhead(ctx context.Context, id bucket.ID, answers map[string]tree.Writes) ([]string, error) {
+// It leaves out a seal that only sites which are away can supply. The caller names those, since they have not answered.
+func (s *Service) sitesAhead(ctx context.Context, id bucket.ID, answers map[string]tree.Writes, unheard []string) ([]string, error) {
 	var head journal.Head
 	if err := s.Group.Read(ctx, func(r kv.Reader) error {
 		head = journal.Load(r, id)
@@ -112,8 +112,12 @@ func (s *Service) sitesAhead(ctx context.Context, id bucket.ID, answers map[stri
 			ahead[site] = true
 		}
 	}
+	inReach := func(site string) bool { return !slices.Contains(unheard, site) || s.Gossip.InContact(site) }
 	s.Group.Look(func(r kv.Reader) {
 		for e := range s.sealsBeyond(r, id, has) {
+			if len(e.Sites) > 0 && !e.Listed() && !slices.ContainsFunc(e.Sites, inReach) {
+				continue
+			}
 			if e.Snapshot.Origin != s.Catalog.Site || !e.Listed() { // The site may have sealed more of its own writes meanwhile.
 				ahead[e.Snapshot.Origin] = true
 			}

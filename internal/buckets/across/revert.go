@@ -58,7 +58,7 @@ func (s *Service) revert(ctx context.Context, req *api.RevertBucketRequest) (*ap
 
 func (s *Service) revertAtLeader(ctx context.Context, req *reversion) (changed *uint64, _ error) {
 	changed = new(uint64)
-	return changed, s.Buckets.Replace(ctx, req.Bucket, func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
+	return changed, s.Buckets.Rewrite(ctx, req.Bucket, func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
 		if head.IsZero() {
 			return buckets.Next{}, rpc.Errorf(rpc.NotFound, "site %s does not have bucket %s yet", s.Catalog.Site, req.Bucket.Name)
 		}

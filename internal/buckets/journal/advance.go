@@ -14,6 +14,9 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
+// ReplaceFormat is the first in which a Step can replace writes that are not sealed.
+const ReplaceFormat = 7
+
 // Step takes a bucket from one seal to another.
 type Step struct {
 	Bucket bucket.ID
@@ -21,9 +24,10 @@ type Step struct {
 	From record.ID
 	// UpTo is the last page that the next seal includes.
 	UpTo uint64
-	// Replaces says that the next seal has more than those pages, or less. The bucket must then have no pages.
+	// Replaces says that the next seal has more than those pages, or less. The bucket must then have no later pages.
+	// Before ReplaceFormat, UpTo must be sealed already.
 	Replaces bool
-	// OrBeside says that if it has pages all the same, the site lists Commit and the Points, and the bucket stays as it is.
+	// OrBeside says that if it has later pages all the same, the site lists Commit and the Points, and the bucket stays as it is.
 	OrBeside bool `cbor:",omitzero"`
 	// The next seal is Commit, with Claim, or else the listed seal Switch, or else From.
 	Commit *record.Snapshot `cbor:"-"`
@@ -55,7 +59,7 @@ func (j *Journal) Advance(ctx context.Context, s Step) error {
 func (u rules) advance() consensus.Command[step, rpc.Empty] {
 	return consensus.Change("bucket.advance", func(tx kv.Tx, s *step) error {
 		was := Load(tx, s.Bucket)
-		overtaken := s.Replaces && !was.IsSealed()
+		overtaken := s.Replaces && was.LastPage != s.UpTo
 		if was.Seal != s.From || s.UpTo < was.SealedPage || overtaken && !s.OrBeside {
 			return ErrMoved
 		}
