@@ -9,7 +9,8 @@ func (s *SiteStatus) For(reader trust.Identity) *SiteStatus {
 	}
 	shown := &SiteStatus{
 		Healthy: s.Healthy, Rebuilding: s.Rebuilding, Site: s.Site, AnsweredBy: s.AnsweredBy, Leader: s.Leader, Sites: s.Sites,
-		SafeToStop: s.SafeToStop, StopRisks: []string{}, Problems: []string{}, Warnings: []string{},
+		UnconfirmedBy: s.UnconfirmedBy,
+		SafeToStop:    s.SafeToStop, StopRisks: []string{}, Problems: []string{}, Warnings: []string{},
 		Nodes: s.Nodes, Formats: s.Formats, Storage: s.Storage, Snapshots: s.Snapshots, Peers: s.Peers, Replication: s.Replication,
 	}
 	if len(s.Problems) > 0 {

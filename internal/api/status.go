@@ -44,6 +44,9 @@ type SiteStatus struct {
 	Site       string `json:"site"`
 	AnsweredBy string `json:"answered_by"`
 	Leader     string `json:"leader"`
+	// UnconfirmedBy are the members that the site has not heard from since its last cold start. Any of them may yet
+	// tell it that it was rolled back, and it is then Rebuilding.
+	UnconfirmedBy []string `json:"unconfirmed_by,omitempty" cbor:"unconfirmed_by,omitzero"`
 	// Sites are the members of the mesh, for a caller whose profile lacks some.
 	Sites []SiteNodes `json:"-" cbor:"sites"`
 	// SafeToStop means that there are no StopRisks: with any one more node

@@ -3,10 +3,14 @@ package buckets_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/observe/status"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -83,4 +87,64 @@ func TestARolledBackSiteDeniesNoObjectHoweverManyLeadersHaveWrittenSince(t *test
 		b.Intercept(nil)
 		a.await("own", "own")
 	})
+}
+
+// The copies of the state on a site's disks can lack its last records, as old data folders do. Only another site can tell it so.
+func TestASiteThatCameBackCutOffSaysThatItIsNotYetConfirmed(t *testing.T) {
+	t.Parallel()
+	for name, lacks := range map[string]bool{"it lacks its last record": true, "it lacks nothing": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			m, all := meshtest.Start(t, meshtest.Options{Sites: 2, Trash: time.Hour})
+			a, b := site{Site: all[0], t: t}, site{Site: all[1], t: t}
+			a.Eventually("the bucket", func() bool { return a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}) == nil })
+			a.put("k", []byte("kept"))
+			b.await("k", "kept")
+			time.Sleep(3 * time.Second) // All writes end, so that the nodes' copies agree.
+			var rollBacks []func()
+			for i := range a.Nodes {
+				if old := a.CopyDisk(i); lacks {
+					rollBacks = append(rollBacks, func() { a.SetDisk(i, old) })
+				}
+			}
+			// Site a writes a record to say that it has copied this.
+			b.AwaitListed(b.Save(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("text")})), 2)
+
+			m.Cut(m.Sites[0], m.Sites[1])
+			for _, rollBack := range rollBacks {
+				rollBack()
+			}
+			a.Restart(0, 1, 2)
+			report := func() *api.SiteStatus {
+				n := a.Lead()
+				sections := []status.Section{status.Storage(n.Repair), status.Catalog(n.Group, a.Catalog, n.Gossip, n.Expiry)}
+				return (&status.Reporter{Site: a.Catalog.Site, Group: n.Group, Client: n.Client, Sections: sections}).Report(t.Context())
+			}
+			a.Eventually("status to say healthy", func() bool { return report().Healthy })
+			if said := report().UnconfirmedBy; !slices.Equal(said, []string{b.Catalog.Site}) {
+				t.Errorf("the site waits for the word of %q", said)
+			}
+			a.has("k", []byte("kept"))
+
+			// The sites greet each other, and the records are slow to follow.
+			a.Intercept(meshtest.Refuse("/gossip/v1"))
+			b.Intercept(meshtest.Refuse("/gossip/v1"))
+			m.Heal()
+			time.Sleep(10 * time.Second)
+			got, err := a.get(a.Follower(), "k")
+			refused := errors.Is(err, s3err.Rebuilding)
+			if !refused && string(got) != "kept" {
+				t.Errorf("a read got %q: %v", got, err)
+			}
+			if said := report(); refused != lacks || refused && said.Healthy {
+				t.Errorf("a read got %v, and the problems are %q", err, said.Problems)
+			}
+			a.Intercept(nil)
+			b.Intercept(nil)
+			a.Eventually("the site to be confirmed", func() bool {
+				said := report()
+				return said.Healthy && len(said.UnconfirmedBy) == 0
+			})
+			a.await("k", "kept")
+		})
+	}
 }

@@ -30,6 +30,7 @@ and how much of tonight's backups has arrived at each site.
 
 A site is healthy when all its nodes are up and caught up, all its data has full
 redundancy and is in a catalog, its scrub is not late, and it is not rebuilding.
+After a cold start, "unconfirmed_by" names the sites that may yet tell it that it was rolled back.
 The exit code is 0 whenever the site answers: scripts should read "healthy" and
 "safe_to_stop_a_node" from --json. "problems" and "stop_risks" say why either is false,
 "warnings" don't affect health, and "storage.survives" says what the site can lose now.`,
@@ -128,10 +129,15 @@ func statusLine(out *bytes.Buffer, format string, args ...any) {
 }
 
 func statusVerdict(out *bytes.Buffer, s *api.SiteStatus) {
-	if s.Healthy {
-		statusLine(out, "Site %s is healthy.", s.Site)
-	} else {
+	switch {
+	case !s.Healthy:
 		statusLine(out, "Site %s is NOT healthy:", s.Site)
+	case len(s.UnconfirmedBy) > 0:
+		statusLine(out, "Site %s is NOT YET CONFIRMED: its nodes and data are in order, but only %s can tell whether it was rolled back.",
+			s.Site, strings.Join(s.UnconfirmedBy, ", "))
+		statusLine(out, "If it was, it will rebuild when it hears that, and answer S3 requests with 503 meanwhile.")
+	default:
+		statusLine(out, "Site %s is healthy.", s.Site)
 	}
 	for _, problem := range s.Problems {
 		statusLine(out, "  - %s", problem)

@@ -107,6 +107,7 @@
 - [A bucket's hidden folder grew while it waited for a merge](hidden-folder-waits-for-a-merge.md)
 - [restic could not prune on a host that had filled a site](host-that-filled-a-site-cannot-lock.md)
 - [An interrupted `bucket revert` undoes later writes](interrupted-revert-undoes-later-writes.md)
+- [After many unfreed seals, an object's key could cross five minutes after its bytes](keys-lagged-minutes-behind-their-bytes.md)
 - [`TestAPanicFreesItsLaneAndFailsItsJobs` failed by chance](lane-test-raced-its-own-panic.md)
 - [A `bucket open` that was given up could take effect later](late-open-brought-a-bucket-back.md)
 - [A PUT that was given up brings back a key that its client has deleted](late-put-undoes-a-delete-of-nothing.md)
@@ -115,6 +116,7 @@
 - [A merge wrote deleted objects again, also over newer ones](merges-wrote-objects-again.md)
 - [MISSING and BEHIND left out writes that a site did not show](missing-and-behind-left-out-writes.md)
 - [A new keeper answered NoSuchBucket while a retired site handed the bucket over](new-keeper-denied-a-bucket-in-a-handover.md)
+- [No site reverted a bucket while the site that wrote to it was down](no-site-reverts-while-the-writer-is-down.md)
 - [Old machines said that they could be stopped while they alone had confirmed objects](old-machines-keep-last-bucket-writes.md)
 - [One lost object closed every restore point that had it](one-lost-object-closes-every-point.md)
 - [A site lost whole buckets if just one data folder survived](one-surviving-data-folder-loses-buckets.md)
@@ -132,13 +134,17 @@
 - [A revert at a site that was behind reverted nothing](revert-at-a-lagging-site.md)
 - [A long revert beside writes did not end](revert-beside-writes-never-ended.md)
 - [A reverted bucket differed from its restore point in four small ways](revert-differed-from-its-point.md)
+- [A bucket could not be reverted while writes waited behind a lost object](revert-refused-behind-a-lost-object.md)
 - [A rolled-back site denied its objects once 16 other leaders had written](rolled-back-site-denies-objects-after-16-leaders.md)
+- [A site that could not switch to a seal looked up to date](site-that-cannot-switch-looked-up-to-date.md)
 - [A slow copy could not succeed at a busy site](slow-copy-fails-at-a-busy-site.md)
 - [A slow upload got 503 on every try at a busy site](slow-upload-never-passed-a-busy-site.md)
 - [A small copy failed on slow disks](small-slow-copy-fails.md)
 - [A host got round its quota by leaving uploads unfinished](stalled-uploads-get-round-the-quota.md)
 - [When the leader stopped, S3 writes that were made got 503, and a conditional one then got 412 from itself](stopping-leader-fails-writes-that-were-made.md)
+- [A site that came back during a cut called itself healthy, and then refused S3](unconfirmed-site-called-itself-healthy.md)
 - [An upload counted twice if its host wrote compressible objects meanwhile](upload-is-counted-twice-beside-compressible-writes.md)
+- [A full site named no arrived objects once its hosts had used a little of their room](used-reserve-kept-keys-away.md)
 - [A site was cleared for a wipe while confirmed objects were only there](wipe-check-misses-unsealed-writes.md)
 
 ## internal/buckets/door
@@ -173,6 +179,7 @@
 - [A hangup makes `backup --stdin` save half a dump](hangup-saves-half-a-piped-dump.md)
 - [An interrupted `lock` or `forget` did not say that it had done a part](interrupted-lock-does-not-say-what-it-locked.md)
 - [`site retire` retired the site, and then exited 1](site-retire-exits-1-after-retiring.md)
+- [A site that came back during a cut called itself healthy, and then refused S3](unconfirmed-site-called-itself-healthy.md)
 
 ## internal/cli/jobs
 
@@ -1663,10 +1670,6 @@
 - [`job run` starts nothing if the nodes restart before the agent connects](job-run-is-lost-in-a-restart.md)
 - [An agent of 0.6 refuses a long disputed job](long-disputed-job-never-runs-on-an-older-agent.md)
 - [On a slow line, `runs` lists a failure twice](one-failure-is-listed-twice-on-a-slow-line.md)
-
-## test/known/buckets
-
-- [No site reverts a bucket while the site that wrote to it is down](no-site-reverts-while-the-writer-is-down.md)
 
 ## test/known/clients
 

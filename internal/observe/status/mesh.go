@@ -79,6 +79,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contacts []gossip.Contact, unrecorded bool) {
 	progress, unsynced := rebuild.StatusOf(mesh, r), mesh.Unsynced(r)
 	s.Rebuilding = progress.Stage != rebuild.Whole
+	s.UnconfirmedBy = everStarted(mesh, r, unsynced)
 	mayYetAnswer := func(site string) bool {
 		i := slices.IndexFunc(contacts, func(c gossip.Contact) bool { return c.Site == site })
 		return i < 0 || contacts[i].LastHeard.IsZero() && time.Since(contacts[i].Since) < greetingTime
@@ -113,6 +114,20 @@ func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contact
 	if members.Retired(r)[s.Site] && !rebuild.IsReplaying(r) && !ledger.Superseded(r) { // A replay may yet come to its return.
 		s.Problem("this site has been retired from the mesh; to take it back, run `meshvault site add %s --kit KIT` at another site", s.Site)
 	}
+}
+
+// everStarted returns those of some members that are known to have run.
+func everStarted(mesh members.Mesh, r kv.Reader, sites []string) (started []string) {
+	if len(sites) == 0 {
+		return nil
+	}
+	acks := mesh.Agreement(r).Acks
+	for _, site := range sites {
+		if slices.ContainsFunc(acks, func(a members.Ack) bool { return a.Site == site }) {
+			started = append(started, site)
+		}
+	}
+	return started
 }
 
 func describePeers(s *api.SiteStatus, contacts []gossip.Contact, r kv.Reader, risks atRisk) {
