@@ -10,8 +10,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
-	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // lostAfter is how long a site must be silent, despite attempts, to be out of contact.
@@ -35,6 +33,8 @@ type Contact struct {
 	Ahead record.Vector
 	// Has is how far it had then got in this site's present log, and in those where the two differed.
 	Has record.Vector
+	// Lacks is how many of the records that this site holds it then lacked. Only the leader knows.
+	Lacks uint64 `cbor:"-"`
 	// Unsealed counts its buckets that then had writes of which no record told.
 	Unsealed int `cbor:",omitzero"`
 	// Uncatalogued means that its disks then had folders or files that its catalog did not account for.
@@ -112,16 +112,6 @@ func (g *Gossip) updateContact(site string, change func(c *Contact, now time.Tim
 	}
 	change(&c, now)
 	g.contacts[site] = c
-}
-
-// Unread returns how many of the records that a site held at its last answer have yet to arrive at this node, which leads.
-// That is not known while the site is out of contact.
-func (g *Gossip) Unread(site string) (records uint64, known bool) {
-	g.mu.Lock()
-	c := g.contacts[site]
-	g.mu.Unlock()
-	g.config.Group.Look(func(r kv.Reader) { records = ledger.Short(r, c.Ahead) })
-	return records, c.Up
 }
 
 // InContact reports whether a site serves this node, which leads.

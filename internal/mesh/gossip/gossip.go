@@ -59,6 +59,7 @@ type Gossip struct {
 	pausedUntil atomic.Pointer[time.Time]
 
 	backlogs *backlogs
+	convoy   convoy
 
 	config   Config
 	commands commands

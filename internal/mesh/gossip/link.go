@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -111,6 +112,10 @@ type Link struct {
 	// peer is far behind until the backlog ends.
 	relay    map[string]bool
 	relayAll bool
+	// moved is as in place. The link need not wait for others after heldUntil.
+	moved, heldUntil time.Time
+	// lastReply is how long the last batch took to be taken, and quickestReply the least that any exchange has.
+	lastReply, quickestReply time.Duration
 	// redundant means that the peer gets the same backlog sooner from another site.
 	redundant bool
 	// attempt counts the times that expected was taken back. A refusal of an
@@ -212,7 +217,12 @@ func (l *Link) Next(r kv.Reader, now time.Time) (*Exchange, time.Duration) {
 		return l.send(now, Request{}), 0
 	}
 
+	wasFarBehind := l.relayAll
 	if steps := l.unsent(r); steps != nil {
+		if !wasFarBehind {
+			l.moved = now
+		}
+		l.heldUntil = now.Add(time.Duration(len(steps)) * holdPerRecord)
 		return l.send(now, Request{Batch: ledger.Batch{Steps: steps}}), 0
 	}
 	wait := heartbeat - silence
@@ -252,6 +262,17 @@ func (l *Link) unsent(r kv.Reader) []ledger.Step {
 		return l.probe() // A long run was passed over. Ask before passing over more.
 	}
 	return batch.Steps
+}
+
+// place returns where the link has got to in a long backlog.
+func (l *Link) place(now time.Time) place {
+	if !l.relayAll || !l.backlog {
+		return place{}
+	}
+	// What is under way is on the link or waits at the peer, in proportion to the time that it spends there.
+	took := max(l.lastReply, now.Sub(l.moved), l.quickestReply, 1)
+	waiting := float64(lead(l.expected, l.confirmed)) * float64(took-l.quickestReply) / float64(took)
+	return place{left: lead(l.have, l.expected) + uint64(waiting), moved: l.moved}
 }
 
 // lead returns how many records one vector has that another lacks.
@@ -319,11 +340,16 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 		}
 		l.takeBack()
 	}
+	took := now.Sub(x.sent)
+	l.quickestReply = min(cmp.Or(l.quickestReply, took), took)
+	if reply.Taken && x.size > 0 {
+		l.moved, l.lastReply = now, took
+	}
 	l.redundant = reply.Redundant && l.relayAll && l.backlog
 	switch {
 	case !l.backlog || l.redundant:
 		l.widened = 0
-	case reply.Taken && now.Sub(x.sent) < briskReply:
+	case reply.Taken && took < briskReply:
 		l.widened = min(l.widened+x.size, (maxWidth-1)*maxBytesInFlight)
 	default:
 		l.widened = max(l.widened-x.size, 0)

@@ -85,6 +85,7 @@ func (p *peer) run(ctx context.Context) {
 			return
 		}
 		began := time.Now()
+		p.noteAhead(opened.answer.Inquiry.Have)
 		opening, err := p.exchangeSummaries(ctx, opened, p.timeout(maxPageBytes))
 		if err == nil {
 			err = p.converse(ctx, opened.route, opening)
@@ -239,7 +240,7 @@ func (p *peer) converse(ctx context.Context, way route, opening handshake) error
 		var x *Exchange
 		var wait time.Duration
 		p.config.Group.Look(func(r kv.Reader) {
-			x, wait = p.link.Next(r, time.Now())
+			x, wait = p.nextExchange(r, time.Now())
 			// Nobody calls superseded machines, so nobody else would see that they need a summary.
 			if ledger.Superseded(r) && rebuild.IsReplaying(r) && len(stale) == 0 {
 				stale <- struct{}{}
@@ -282,6 +283,14 @@ func (p *peer) converse(ctx context.Context, way route, opening handshake) error
 	}
 }
 
+// nextExchange is Link.Next for a link that keeps abreast of the others.
+func (p *peer) nextExchange(r kv.Reader, now time.Time) (*Exchange, time.Duration) {
+	if p.convoy.note(p.name, p.link.place(now), now) && now.Before(p.link.heldUntil) {
+		return nil, spacing
+	}
+	return p.link.Next(r, now)
+}
+
 // refresh exchanges summaries once a heartbeat for as long as either site needs
 // them, and again after each signal on stale.
 func (p *peer) refresh(ctx context.Context, way route, needed bool, stale <-chan struct{}, timeout time.Duration) {
@@ -321,6 +330,18 @@ func (p *peer) exchange(ctx context.Context, way route, x *Exchange, timeout tim
 	return done
 }
 
+// noteAhead takes what a greeting says the peer holds. The first reply may be seconds away, if its request carries a backlog.
+func (p *peer) noteAhead(has record.Vector) {
+	ahead := record.Vector{}
+	p.config.Group.Look(func(r kv.Reader) { ahead.Merge(has.Beyond(ledger.Vector(r))) })
+	if len(ahead) > 0 {
+		p.updateContact(p.name, func(c *Contact, _ time.Time) {
+			ahead.Merge(c.Ahead)
+			c.Ahead = ahead
+		})
+	}
+}
+
 func (p *peer) heard(done result) {
 	if len(done.exchange.Request.Batch.Steps) == 0 && done.exchange.Request.Pull == nil || p.rtt == 0 {
 		p.rtt = done.took
@@ -340,6 +361,7 @@ func (p *peer) heard(done result) {
 			p.config.Log.Error("catalog records refused", "peer", p.name, "problem", done.reply.Problem)
 		}
 		c.LastHeard, c.RTT, c.Ahead, c.Problem = now, p.rtt, ahead, done.reply.Problem
+		c.Lacks = lead(p.link.have, has)
 		c.Has, c.Unsealed, c.Uncatalogued, c.level = has, done.reply.Unsealed, done.reply.Uncatalogued, level
 		if !done.reply.NoLeader {
 			c.LastLed = now
