@@ -1,67 +1,73 @@
 # Where the time of the real night goes
 
-This is release 0.5 (0cc2512b) in [the real night](../docs/dev/real-night.md), before any work on its speed. [Tonight's share](tonights-share.md) has since removed the first obstacle. Each column is one run at seed 1, unless it says otherwise. Every run restored 240 snapshots, and all equalled their sources.
+This is c196077a in [the real night](../docs/dev/real-night.md), before the work on a return's speed. **The links end the night, and it is within 1 to 4% of their limit on virtual time.** Every run that ended restored 240 snapshots, and all equalled their sources.
 
 **The size.** The largest that one machine runs has Halvard's four sites and its hours, a thousandth of its WAN bytes and link rates, a hundredth of its hosts and half of its nodes.
 It has a 25,000th of its edits, and three nights of history where Halvard has a year. So it says nothing of what grows with the store or with the count of hosts.
 
+Each virtual column is one run at seed 1. Each real one is the median of three runs at seed 2, which alternated with release 0.6. The two real nights ran side by side, on 32 cores that had no other work.
+
 | | Virtual time, beside other traffic | Virtual time, alone | Real processes, beside eight CUBIC flows | Real processes, alone |
 |---|---|---|---|---|
-| Options | None | `--alone` | `--real 10m --scale 0.5 --cubic 8` | `--real 6m --seed 2`, the median of three |
-| **The night** | **14.28 h** | **4.48 h** | **1,635 s** | **179.8 s** (179.1–180.3) |
-| **The limit** | 8.64 h | 4.32 h | 591 s | 173.9 s |
-| Over the limit | **1.65** | 1.04 | **2.77** | 1.03 |
-| WAN bytes; what `zstd --patch-from` needs | 5.18; 4.98 GB | 5.18; 4.98 GB | 2.70; 2.49 GB | 5.25 GB |
+| Options | None | `--alone` | `--real 1m --scale 0.1 --cubic 8` | `--real 100s --scale 0.28` |
+| **The night** | **8.71 h** | **4.48 h** | **66.1 s** (56.9 to over 72 ‡) | **51.3 s** (51.2–51.3) |
+| **The limit** | 8.64 h | 4.32 h | 58.8 s | 48.4 s |
+| Over the limit | **1.01** | **1.04** | **1.12** (0.97 to over 1.22) | **1.06** |
+| WAN bytes; what `zstd --patch-from` needs | 5.18; 4.98 GB | 5.18; 4.98 GB | 535; 499 MB | 1.47; 1.40 GB |
 | *When half, 90% and the last of the hosts had* | *hours* | *hours* | *seconds* | *seconds* |
-| started | 1.48, 2.67, 2.98 | 1.48, 2.67, 2.98 | 98, 178, 198 | 59, 107, 119 |
-| committed | 1.58, 2.80, 3.74 | 1.58, 2.80, 3.74 | 112, 190, 250 | 62, 112, 132 |
-| a copy off site | 1.58, 2.81, 3.74 | 1.58, 2.81, 3.74 | 114, 191, 251 | 63, 113, 132 |
-| a copy everywhere | 1.87, 5.23, **14.28** | 1.64, 2.91, 4.48 | 159, 666, **1,635** | 71, 119, 180 |
-| When Hamburg, Newark, Santos and Singapore had all | 3.74, 3.74, 3.74, 14.28 | 3.74, 3.74, 3.74, 4.48 | 251, 251, 283, 1,635 | Singapore last |
+| started | 1.48, 2.67, 2.98 | 1.48, 2.67, 2.98 | 9.8, 17.8, 19.8 | 16.4, 29.7, 33.1 |
+| committed | 1.58, 2.80, 3.74 | 1.58, 2.80, 3.74 | 10.4, 18.7, 21.9 | 17.3, 31.1, 36.5 |
+| a copy off site | 1.58, 2.81, 3.74 | 1.58, 2.81, 3.74 | 10.5, 19.3, 23.0 | 17.5, 32.1, 38.6 |
+| a copy everywhere | 1.84, 3.95, **8.71** | 1.64, 2.86, **4.48** | 17.5, 36.8, **66.1** | 20.6, 35.9, **51.3** |
+| When Hamburg, Newark, Santos and Singapore had all | 3.74, 3.74, 3.74, 8.71 | 3.74, 3.74, 3.74, 4.48 | 23.6, 26.2, 23.4, 66.1 | 39.2, 39.2, 38.6, 51.3 |
 | *Requests, p50 and p99* | | | | |
-| A backup that has no limit | 0.1, 0.7 s | 0.1, 0.7 s | All had one | 0.2, 1.3 s |
-| One that has | 451 s, 2.02 h | 451 s, 2.02 h | 5.7, 78 s | 5.2, 81 s |
-| From commit to off site | 22, 300 s † | 22, 238 s † | 1.2, 7.7 s | 0.3, 2.0 s |
-| From commit to everywhere | 170 s, **10.3 h** | 81 s, 1.33 h | 12 s, **1,266 s** | 4.5, 95 s |
+| A backup that has no limit | 0.1, 0.5 s | 0.1, 0.5 s | 0.17, 0.30 s | 0.17, 0.54 s |
+| One that has | 451 s, 2.02 h | 451 s, 2.02 h | 0.8, 13 s | 1.4, 22 s |
+| From commit to off site | 22, 130 s † | 22, 188 s † | 0.4, 1.9 s | 0.4, 2.7 s |
+| From commit to everywhere | 162 s, 5.27 h | 65 s, 1.22 h | 4.8, 44 s | 3.1, 29 s |
 | *Up to the 90%, Singapore's links were* | | | | |
-| receiving | 82% | 95% | 39% | 96% |
-| giving way to other traffic | 17% | 0 | 60% | 0 |
-| idle with copies due; waiting for hosts | 0; 0 | 2%; 3% | 0; 0 | 1%; 3% |
+| receiving | 98% | 95% | 83% | 93% |
+| giving way to other traffic | 1% | 0 | 13% | 0 |
+| idle with copies due; waiting for hosts | 0; 1% | 2%; 3% | 1%; 3% | 3%; 4% |
 | *The other three sites' links were* | | | | |
-| receiving | 22–45% | 31–73% | 12–24% | 36–72% |
-| idle with copies due | 6% | 8–12% | 7–15% | 11–17% |
-| waiting for hosts | 49–72% | 19–57% | 61–79% | 12–49% |
-| *Meanwhile* a node computed, of one core | Takes no time | Takes no time | 2–3% | 10–14% |
-| A spindle worked | 0.1% | 0.1–0.2% | 3% | 8–15% |
-| Hosts waited to start; backed up; waited for copies | 68%; 5%; 27% | 90%; 6%; 4% | 43%; 4%; 53% | 85%; 6%; 9% |
-| *From the last host's commit on,* Singapore's links received; gave way | 51%; 49% | 100%; 0 | 34%; 66% | 98%; 0 |
+| receiving | 28–59% | 31–71% | 22–43% | 34–71% |
+| idle with copies due | 7–11% | 9% | 18–36% | 23–44% |
+| waiting for hosts | 30–65% | 19–60% | 34–43% | 6–23% |
+| *Meanwhile* a node computed, of one core | Takes no time | Takes no time | 13–17% | 15–21% |
+| A spindle worked | 0.1% | 0.1% | 12–26% | 14–34% |
+| Hosts waited to start; backed up; waited for copies | 77%; 6%; 17% | 91%; 6%; 3% | 53%; 4%; 43% | 78%; 6%; 16% |
+| *From the last host's commit on,* Singapore's links received; gave way | 100%; 0 | 100%; 0 | 92%; 7% | 97%; 0 |
+| *Earlier releases* | | | | |
+| The night of 0.6 (4cdaa744) | Not run | Not run | 57.2, 72.2 and over 66 s ‡ | 51.4 s (51.2–51.4) |
+| That of 0.5 (0cc2512b), over its limit | 14.28 h, or 1.65 | 4.48 h, or 1.04 | 2.77, at `--real 10m --scale 0.5` | 1.03, at `--real 6m` |
+| In 0.5, Singapore's links gave way: up to the 90%; from the last host's commit on | 17%; 49% | 0; 0 | 60%; 66% | 0; 0 |
 
 † The lab sees a listing 22 s to 3 minutes late there, so the median is only its polling.
 
-**How the limit was counted.** It is the bytes that entered Singapore, as its links counted them, over the rate of those links. A link with other traffic counts at half its rate. No other set of sites needs longer.
+‡ The measurement's own time limit stopped one run of each build, so those compared no restores. Of about 535 MB, c196077a had sent 525 after 72 s, and release 0.6 had sent 513 after 66 s.
+
+**How the limit was counted.** It is the bytes that entered Singapore, as its links counted them, over the rate of those links. No other set of sites needs longer. A link with other traffic counts at half its rate, so a night that takes more than half can end below the limit.
+For zstd's bytes in place of those sent, the virtual nights' limits are 8.31 and 4.15 hours, and the nights took 1.05 and 1.08 times as long.
 The shares come from 500 readings in a night's nominal length, of the links' counters, the nodes' processor time and the spindles' work.
 
-**Why the last were last.** In all four it was the host with the most new data, 13% of the night, at the site with the slowest links. It had committed long before, and no machine was slow or faulty.
-A site fetches the smallest need first, so the largest host waits for all others. That leaves the night's end unchanged, since the links are the limit. Beside other traffic, the tail after the 90% is 63% and 59% of the night.
-
-The third column shared its cores with other work. The last had 32 quiet ones, and alternated with 28b0f987, which took 179.8 s (178.9–180.9).
+**Why the last were last.** In all four it was the copy, at the site with the slowest links, of the host with the most new data. That host has 13% of the night. It had committed long before, and no machine was slow or faulty.
+A site fetches the smallest need first, so the largest host waits for all others. The tail after the 90% is 55, 36, 44 and 30% of the four nights. The links were receiving for 92 to 100% of that host's wait, so another order would not end the night sooner.
 
 ## What stands in the way
 
-1. **Tonight's data gives way to other traffic.** It kept 30% of the shared links on virtual time, and 18% on real TCP, where it may claim half. That costs 5.6 hours in the model, and 15 hours at the real processes' ratio.
-   Trust the latter more: [the model makes way less than real TCP does](real-night.md#against-real-processes). The cause is `backlogAfter`, which counts any queue of ten seconds as a backlog.
-2. **The bytes.** Once the night has its share, the links are full until it ends, and scheduling has 3 to 4% left to gain. This fleet is nearly all noise, and is sent in 1.04 times what zstd needs. Only a fleet with compressed data that barely changes can show a gain here.
-3. **The spindles, at about 4 hours.** That is as long as the links need when they are alone, so fewer bytes would gain little without fewer reads. It is computed, not timed, in two ways:
-   - At `--scale 0.25 --length 2m`, Hamburg made 297 reads of 196 MB for about 250 edits, which change 1 MB. For 25 million edits on 24 spindles that is 3.9 hours, and writes add 0.2.
-   - The two runs above printed 14.26 and 7.25 hours, with the scrub still on. Taking out the part that grows with the night's length leaves 4.0.
-4. **The hosts.** The last commit is at 3.74 hours, because a host that uploads for 50 minutes starts after 2.9. No gain at the sites can end this fleet's night sooner.
+1. **The bytes, on Singapore's links.** On virtual time they are full until the night ends, and scheduling has 1 to 4% left to gain. This fleet is nearly all noise, and is sent in 1.04 times what zstd needs. Only [a fleet with compressed data](../docs/performance.md#nights-that-the-links-end) can show a gain here.
+2. **The share, beside real TCP.** In the four such runs that ended, the flows kept 46.5, 47, 54 and 58% of their links, and the nights took 0.97, 0.97, 1.12 and 1.23 times their limit. At their pace, the two that were stopped would have taken about 1.3. Both builds vary alike, and three runs can't tell them apart.
+   Release 0.5 left the flows 82%, until [tonight's data got its share](tonights-share.md). The model gives the night exactly half, so the first column can't show this loss.
+   A night of a minute gives a sender few measurements of its share. Whether a long night varies less is not known.
+3. **The hosts.** The last commit is at 3.74 hours, because a host that uploads for 50 minutes starts after 2.9. No gain at the sites can end this fleet's night sooner.
+4. **The spindles, at about 3 hours.** The two virtual runs' work is priced at 3.15 and 2.95 hours of Halvard's 24 spindles. That is computed, not timed, and three quarters of these edits are to the same blocks every night. [A night of first edits costs 4.5 hours](seeks-or-bytes.md), which is as long as the links need alone.
 
-Computing is not in the way at this size. The nodes used 416 to 487 s for the whole night, which is 29 to 34 core-hours a site at a thousand times the bytes, of 432 in nine hours. That leaves out nearly all of Halvard's edits.
+Computing is not in the way at this size. The nodes used 171 to 180 s for the real night alone, and 157 to 197 s with release 0.6. That is about 44 core-hours a site at Halvard's bytes, of 432 in nine hours. It leaves out nearly all of Halvard's edits.
 
-## Since then
+**So the ordinary night has no headroom that is worth work on speed.** The most that scheduling could gain is 5 minutes of 8.71 hours, or 9 of 4.48. The share on real TCP is the only larger loss, and it needs long runs before any change. The headroom is in a return, which the next table shows.
 
-That table has not been made again. The first obstacle is gone: [tonight's data gets its share](tonights-share.md), and one virtual night beside other traffic took 1.01 times its limit.
-[Opening](opening.md) and [bases by content](bases-by-content.md) cut the bytes of single kinds, but no whole fleet has been run with them. The spindles are the next limit, since [first edits still cost 4.5 hours](seeks-or-bytes.md).
+**What was not run.** The real columns are smaller than those of 0.5, so that six runs fitted into ten minutes of a quiet machine. Fixed delays weigh more in them: alone, the night ends 3 s after its limit, where that of 0.5 ended 6 s after.
+I tried `--real 10m --scale 0.5 --cubic 8` twice on about two cores, and neither run got past its first backups. 120 hosts at once starved the 24 nodes until they took each other for down, and a backup was refused.
 
 ## Four sites on 49 machines
 
