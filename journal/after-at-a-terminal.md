@@ -24,5 +24,5 @@ It was tried under an interactive bash with `ssh-keygen` and Python's `getpass`,
 
 ## What it costs
 
-About 250 lines, and one more process at a terminal. Ctrl-C no longer ends a script that hangs or asks; a second one ends the job and leaves the script running.
+About 250 lines, and one more process at a terminal. Ctrl-C ends a script that hangs or asks [only if the user insists](bugs/after-that-hangs-cannot-be-ended.md).
 `sudo` remembers a password for one terminal, so it should ask again in `after`. A job in the background does not stop for a question, but waits for `fg`. Outside Linux, the script has no terminal.

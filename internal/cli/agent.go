@@ -81,10 +81,11 @@ func (a *app) runAgent(ctx context.Context, hooks string) error {
 		}
 	})
 	command := []string{self, agentRunName, "--profile=" + a.profilePath, "--site=" + a.siteName, "--hooks=" + hooks, "--state=" + dir}
+	runs := agent.Processes{Command: command, Dir: dir, Stderr: a.stderr}
 	agent.Run(ctx, agent.Config{
 		Profile: func() (*config.Profile, error) { return a.afresh().profileFor(dir) },
 		Site:    a.siteName, Dir: dir, Version: version.Current().Version,
-		Backup: agent.InProcess(command, dir, a.stderr),
+		Backup: runs.Backup, Settle: runs.Settle,
 		Ready:  func() { _ = a.result(map[string]string{"ready": id.Name}, "the agent of %s is ready", id.Name) },
 		Printf: a.messages.Printf,
 	})

@@ -53,11 +53,19 @@ func agentRunCommand(a *app) *cobra.Command {
 					}
 					return p, steps
 				},
-				Backup: func(ctx context.Context, central *api.CentralJob, patience time.Duration) agent.Outcome {
+				Backup: func(ctx context.Context, central *api.CentralJob, patience time.Duration, told *agent.Hooks) agent.Outcome {
 					job.began = time.Now()
 					job.progress = &counts
-					return a.runCentral(ctx, job, central, hooks, patience)
+					return a.runCentral(ctx, job, central, hooks, patience, told)
 				},
+				After: func(ctx context.Context, central *api.CentralJob, saved record.ID, patience time.Duration, told *agent.Hooks) error {
+					dead := &backupJob{saved: saved}
+					if err := dead.follow(&api.CentralJob{Name: central.Name, Recipe: api.Recipe{After: central.After}}, hooks); err != nil {
+						return err
+					}
+					return a.centralRunOf(dead, patience, told).RunAfter(ctx, dead.savedID())
+				},
+				Printf: a.messages.Printf,
 			})
 		},
 	}
@@ -66,16 +74,31 @@ func agentRunCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-// runCentral runs a central job as a config file's is run.
-func (a *app) runCentral(ctx context.Context, job *backupJob, central *api.CentralJob, hooks string, patience time.Duration) agent.Outcome {
+func (a *app) centralRunOf(job *backupJob, patience time.Duration, told *agent.Hooks) jobs.Run {
 	job.transcript = new(jobs.Transcript)
+	run := a.runOf(job)
+	run.AfterLimit, run.AfterBegan, run.AfterEnded = patience, told.AfterBegan, told.AfterEnded
+	return run
+}
+
+// savedID is empty if there is no snapshot.
+func (j *backupJob) savedID() string {
+	if j.saved.IsZero() {
+		return ""
+	}
+	return j.saved.String()
+}
+
+// runCentral runs a central job as a config file's is run.
+func (a *app) runCentral(
+	ctx context.Context, job *backupJob, central *api.CentralJob, hooks string, patience time.Duration, told *agent.Hooks,
+) agent.Outcome {
 	err := job.follow(central, hooks)
 	if err != nil {
 		err = jobs.WithCause(api.CauseConfig, err)
 		a.reportFailure(ctx, job, err)
 	} else {
-		run := a.runOf(job)
-		run.AfterLimit = patience
+		run := a.centralRunOf(job, patience, told)
 		run.ReportFailure = func(ctx context.Context, err error) { a.reportFailure(ctx, job, job.withInterruption(ctx, err)) }
 		err = job.withInterruption(ctx, run.Do(ctx))
 	}

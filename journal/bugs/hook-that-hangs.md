@@ -10,4 +10,4 @@
 
 **Test:** `TestAHookThatHangsIsStopped` in `test/e2e`, and `TestOnlyARunWithoutProgressIsStopped` in `internal/host/agent`.
 
-**Cost:** A hook before that needs longer than the limit always fails. On Windows that hook is left running.
+**Cost:** A hook before that needs longer than the limit always fails.

@@ -26,6 +26,9 @@ type Run struct {
 	DryRun, Quiet bool
 	// AfterLimit, unless zero, is how long the command after may take.
 	AfterLimit time.Duration
+	// AfterBegan and AfterEnded, unless nil, follow the command after.
+	AfterBegan func(pid int)
+	AfterEnded func()
 
 	// Save makes the snapshot, and returns its ID unless this is a dry run. started is when the command before began, if there is one.
 	Save func(ctx context.Context, started time.Time) (id string, err error)
@@ -85,7 +88,7 @@ func (r Run) Do(ctx context.Context) error {
 	}
 	id, err := r.prepareAndSave(ctx)
 	unsaved := err != nil
-	afterwards := r.Transcript.quote(r.runAfter(ctx, id))
+	afterwards := r.RunAfter(ctx, id)
 	if afterwards != nil {
 		afterwards = fmt.Errorf("the command after failed: %w", afterwards)
 	}
@@ -124,6 +127,11 @@ func (r Run) prepareAndSave(ctx context.Context) (id string, err error) {
 	return id, r.Transcript.quote(err)
 }
 
+// RunAfter runs the command after, if there is one.
+func (r Run) RunAfter(ctx context.Context, snapshot string) error {
+	return r.Transcript.quote(r.runAfter(ctx, snapshot))
+}
+
 // runAfter sees to it that the command after does not die of a pipe whose reader has left.
 func (r Run) runAfter(ctx context.Context, snapshot string) error {
 	if len(r.After) == 0 {
@@ -137,8 +145,20 @@ func (r Run) runAfter(ctx context.Context, snapshot string) error {
 		limit, cancel = context.WithTimeout(limit, r.AfterLimit)
 	}
 	defer cancel()
-	err := script.RunThrough(limit, r.hookCommand(r.After, snapshot, out), LeaderName)
-	if err != nil && limit.Err() != nil {
+	limit, stop := script.UntilInsisted(limit, func() { r.Printf("waiting for the command after; to end it halfway, press Ctrl-C again") })
+	defer stop()
+	err := script.RunThrough(limit, r.hookCommand(r.After, snapshot, out), func(pid int) {
+		if r.AfterBegan != nil {
+			r.AfterBegan(pid)
+		}
+	}, LeaderName)
+	if r.AfterEnded != nil {
+		r.AfterEnded()
+	}
+	switch {
+	case errors.Is(context.Cause(limit), script.ErrInsisted):
+		return script.ErrInsisted
+	case err != nil && limit.Err() != nil:
 		return fmt.Errorf("it was stopped after %v", config.Duration(r.AfterLimit))
 	}
 	return err

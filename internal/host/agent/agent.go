@@ -3,6 +3,7 @@
 //   - It alone decides when a job is due, from the jobs that it keeps on disk. A site only chooses the host's place within a window.
 //   - It takes only what api.CentralJob can say, and checks that itself.
 //   - Each run is a process of its own, so the agent stays small, and outlives whatever becomes of a backup.
+//   - The hooks of a run that has died are brought to an end before its job runs again.
 //   - A job never runs twice at once. Other jobs do not wait for it.
 package agent
 
@@ -38,6 +39,8 @@ type Config struct {
 	Version string
 	// Backup makes one run. It returns soon after ctx has ended.
 	Backup func(ctx context.Context, job api.AgentJob, progress Progress) Outcome
+	// Settle ends the hooks of any run of a job that has died with an earlier agent. It says what became of them, if there was one.
+	Settle func(ctx context.Context, job string) string
 	// Tell tells a site of a failure that was so long ago. It is nil, except in tests.
 	Tell func(ctx context.Context, req api.FailureRequest, ago time.Duration) error
 	// Ready is called once, when a site has answered or none has for a while.
@@ -74,6 +77,8 @@ type agent struct {
 	// asked has the asks that wait for a run to start, by job.
 	asked   map[string][]record.Key
 	retries map[string]retry
+	// settling has the jobs that wait for Settle.
+	settling []string
 }
 
 type run struct {
@@ -97,6 +102,10 @@ func Run(ctx context.Context, c Config) {
 	}
 	a.link.instance = record.NewKey()
 	defer a.link.close()
+	a.settling = indebtedJobs(c.Dir)
+	for _, job := range slices.Clone(a.settling) {
+		a.running.Go(func() { a.settle(ctx, job) })
+	}
 	greeted := make(chan struct{})
 	var polling sync.WaitGroup
 	polling.Go(func() { a.keepInTouch(ctx, sync.OnceFunc(func() { close(greeted) })) })
@@ -126,7 +135,7 @@ func (a *agent) startDue(ctx context.Context) time.Duration {
 		if mended || moved {
 			a.state.save()
 		}
-		if job.parsed == nil || ctx.Err() != nil || slices.ContainsFunc(a.runs, func(r *run) bool { return r.Job == name && r.ended.IsZero() }) {
+		if job.parsed == nil || ctx.Err() != nil || a.isBusy(name) {
 			continue
 		}
 		left := longestSleep
@@ -145,6 +154,24 @@ func (a *agent) startDue(ctx context.Context) time.Duration {
 		wait.Wake(a.tell)
 	}
 	return sleep
+}
+
+func (a *agent) isBusy(job string) bool {
+	return slices.Contains(a.settling, job) || slices.ContainsFunc(a.runs, func(r *run) bool { return r.Job == job && r.ended.IsZero() })
+}
+
+// settle waits for a run that an earlier agent has started, and tells a site if that has died.
+func (a *agent) settle(ctx context.Context, job string) {
+	hooks := a.Settle(ctx, job)
+	defer wait.Wake(a.reconsider)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.settling = slices.DeleteFunc(a.settling, func(name string) bool { return name == job })
+	if hooks != "" {
+		outcome := unfinished("the backup's process ended without a result while no agent was running; %s", hooks)
+		a.Printf("job %s failed: %s", job, outcome.Message)
+		a.keepFailure(job, outcome)
+	}
 }
 
 // stale reports whether nobody waits for the outcome of a run.

@@ -1,20 +1,15 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/filelock"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/script"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -30,10 +25,13 @@ const lastSteps = time.Minute
 // Looks are counted, and not time, so that a suspended machine does not kill its runs when it wakes.
 const silentLooks = 300
 
+// settleTries is how many processes in a row may try to settle a debt. The job's next run then does.
+const settleTries = 3
+
 // lookEvery is changed only by tests.
 var lookEvery = time.Second
 
-var errNoNotes = errors.New("it was stopped or frozen for minutes, and was killed, so its hook after may not have run")
+var errNoNotes = errors.New("it was stopped or frozen for minutes, and was killed")
 
 type order struct {
 	Job api.AgentJob
@@ -41,39 +39,72 @@ type order struct {
 	Dir string
 	// Patience, unless zero, takes the place of patienceFor.
 	Patience time.Duration `json:",omitzero"`
+	// Settle asks for no backup, but only to settle Debt. If that is nil, it is any that the Job, which has only a name, has on disk.
+	Settle bool  `json:",omitzero"`
+	Debt   *debt `json:",omitzero"`
 }
 
 type note struct {
 	Progress api.RunProgress
 	Saved    record.ID `json:",omitzero"`
-	Outcome  *Outcome
+	Debt     *debt     `json:",omitzero"`
+	// Outcome is in the last note. After an order to settle, it has only a Message, which is empty if nothing was owed.
+	Outcome *Outcome
 }
 
-// InProcess returns a Config.Backup that starts a command which calls Serve. dir is the Config.Dir.
-func InProcess(command []string, dir string, stderr io.Writer) func(context.Context, api.AgentJob, Progress) Outcome {
-	return func(ctx context.Context, job api.AgentJob, progress Progress) Outcome {
-		cmd := exec.Command(command[0], command[1:]...)
-		cmd.Stderr, cmd.WaitDelay = stderr, time.Second
-		script.Detach(cmd) // At a terminal its hooks could not be stopped.
-		outcome, err := follow(ctx, cmd, order{Job: job, Dir: dir}, progress)
-		if outcome == nil {
-			return unfinished("the backup's process ended without a result: %v", err)
+// Processes makes runs by starting a command which calls Serve.
+type Processes struct {
+	Command []string
+	// Dir is the Config.Dir.
+	Dir    string
+	Stderr io.Writer
+}
+
+// Backup is for Config.
+func (p Processes) Backup(ctx context.Context, job api.AgentJob, progress Progress) Outcome {
+	last, err := p.follow(ctx, order{Job: job}, progress)
+	if last.Outcome == nil {
+		last.Outcome = new(unfinished("the backup's process ended without a result: %v", err))
+	}
+	if last.Debt != nil {
+		last.Outcome.Message += "; " + p.settle(ctx, job.Name, last.Debt)
+	}
+	return *last.Outcome
+}
+
+// Settle is for Config.
+func (p Processes) Settle(ctx context.Context, job string) string { return p.settle(ctx, job, nil) }
+
+func (p Processes) settle(ctx context.Context, job string, owed *debt) string {
+	for try := 1; ; try++ {
+		last, err := p.follow(ctx, order{Job: api.AgentJob{Name: job}, Settle: true, Debt: owed}, func(api.RunProgress, record.ID) {})
+		switch {
+		case last.Outcome != nil:
+			return last.Outcome.Message
+		case try == settleTries:
+			return fmt.Sprintf("its hook after may not have run, since the process for that ended too: %v", err)
+		case last.Debt != nil:
+			owed = last.Debt
 		}
-		return *outcome
+		time.Sleep(lookEvery)
 	}
 }
 
-func follow(ctx context.Context, cmd *exec.Cmd, o order, progress Progress) (outcome *Outcome, _ error) {
+// follow runs a process, and returns its last note. The process can then do no more.
+func (p Processes) follow(ctx context.Context, o order, progress Progress) (last note, _ error) {
+	cmd := exec.Command(p.Command[0], p.Command[1:]...)
+	cmd.Stderr, cmd.WaitDelay, o.Dir = p.Stderr, time.Second, p.Dir
+	script.Detach(cmd) // At a terminal its hooks could not be stopped.
 	in, err := cmd.StdinPipe()
 	if err != nil {
-		return nil, err
+		return last, err
 	}
 	out, err := cmd.StdoutPipe()
 	if err != nil {
-		return nil, err
+		return last, err
 	}
 	if err := cmd.Start(); err != nil {
-		return nil, err
+		return last, err
 	}
 	_ = json.NewEncoder(in).Encode(o) // Wait says why the process does not read.
 	defer context.AfterFunc(ctx, func() { _ = in.Close() })()
@@ -85,7 +116,12 @@ func follow(ctx context.Context, cmd *exec.Cmd, o order, progress Progress) (out
 		}
 		killed <- silent
 	}()
-	for notes, n := json.NewDecoder(out), new(note); outcome == nil && notes.Decode(n) == nil; outcome = n.Outcome {
+	for notes := json.NewDecoder(out); last.Outcome == nil; {
+		var n note
+		if notes.Decode(&n) != nil {
+			break
+		}
+		last = n
 		wait.Wake(heard)
 		progress(n.Progress, n.Saved)
 	}
@@ -95,11 +131,12 @@ func follow(ctx context.Context, cmd *exec.Cmd, o order, progress Progress) (out
 	select {
 	case err = <-ended:
 	case <-time.After(lastSteps): // The kernel keeps a process that waits for a dead disk.
+		_ = cmd.Process.Kill()
 	}
 	if <-killed {
 		err = errNoNotes
 	}
-	return outcome, err
+	return last, err
 }
 
 // fallsSilent returns false once heard is closed.
@@ -120,116 +157,7 @@ func fallsSilent(heard <-chan struct{}) bool {
 	return true
 }
 
-var errAgentStopped = errors.New("the agent is stopping")
-
-// Work is a run as its process sees it.
-type Work struct {
-	// Backup makes the run. The hook after, which the end of ctx does not stop, may take as long as patience.
-	Backup func(ctx context.Context, job *api.CentralJob, patience time.Duration) Outcome
-	// Progress also returns a number that changes whenever the backup gets further.
-	Progress func() (_ api.RunProgress, steps uint64)
-	// Saved, unless nil, returns the snapshot once there is one.
-	Saved func() record.ID
-	// CheckHost, unless nil, refuses a profile of another host than the agent's.
-	CheckHost func() error
-}
-
-// patienceFor returns how long a run may make no progress. Twice that is less than a day, so a run that hangs costs no second night.
-func patienceFor(job *api.CentralJob) time.Duration {
-	const least, most, turns = time.Hour, 8 * time.Hour, 4
-	return min(max(turns*cmp.Or(job.Every, most), least), most)
-}
-
-// Serve is a run's process, which must end once this returns. It waits until no other has the job, as one may that has outlived its agent.
-// For the same reason it is the process, and not the agent, that stops a run which hangs.
-func Serve(ctx context.Context, in io.Reader, out io.Writer, work Work) error {
-	var o order
-	if err := json.NewDecoder(in).Decode(&o); err != nil {
-		return fmt.Errorf("only the agent starts this: %w", err)
-	}
-	job, err := Parse(o.Job)
-	if err != nil {
-		return err
-	}
-	if work.CheckHost != nil {
-		if err := work.CheckHost(); err != nil {
-			return json.NewEncoder(out).Encode(note{Outcome: new(unfinished("%v", err))})
-		}
-	}
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	go func() {
-		_, _ = io.Copy(io.Discard, in)
-		stop(errAgentStopped)
-	}()
-	patience, ended := cmp.Or(o.Patience, patienceFor(job)), make(chan Outcome, 1)
-	go func() {
-		unlock := lockJob(ctx, filepath.Join(o.Dir, "running"), job.Name)
-		defer unlock()
-		if ctx.Err() != nil {
-			ended <- unfinished("the job's last run has not ended: %v", context.Cause(ctx))
-		} else {
-			ended <- work.Backup(ctx, job, patience)
-		}
-	}()
-	stuck := fmt.Errorf("the run was stopped after %v without progress", config.Duration(patience))
-	notes, tick, moved, stepsThen := json.NewEncoder(out), time.Tick(time.Second), time.Now(), uint64(0)
-	for {
-		var n note
-		select {
-		case outcome := <-ended:
-			n.Outcome = &outcome
-		case <-tick:
-		}
-		if work.Saved != nil {
-			n.Saved = work.Saved()
-		}
-		var steps uint64
-		switch n.Progress, steps = work.Progress(); {
-		case n.Outcome != nil:
-		case steps != stepsThen:
-			moved, stepsThen = time.Now(), steps
-		case time.Since(moved) > 2*patience+lastSteps:
-			n.Outcome = new(unfinished("%v, and did not end, so its hook after may not have run; does a file system hang?", stuck))
-		case time.Since(moved) > patience:
-			stop(stuck)
-		}
-		if err := notes.Encode(n); n.Outcome != nil { // Until then, the input says if the agent has gone.
-			return err
-		}
-	}
-}
-
 // unfinished is the outcome of a run that could not tell a site what became of it.
 func unfinished(format string, args ...any) Outcome {
 	return Outcome{State: api.RunFailed, Message: fmt.Sprintf(format, args...), Again: true, Untold: true}
-}
-
-// lockJob goes on without the lock if its file can't be made, as on a disk that is full or hangs. It takes the lock once such a disk answers.
-func lockJob(ctx context.Context, dir, name string) (unlock func()) {
-	return lockOnceOpen(ctx, func() *os.File {
-		_ = os.MkdirAll(dir, 0o700)
-		file, _ := os.OpenFile(filepath.Join(dir, name), os.O_CREATE|os.O_RDWR, 0o600)
-		return file
-	})
-}
-
-func lockOnceOpen(ctx context.Context, open func() *os.File) (unlock func()) {
-	opened, locked, released := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	go func() {
-		lock := open()
-		close(opened)
-		for lock != nil && errors.Is(filelock.Try(lock), filelock.ErrLocked) && ctx.Err() == nil {
-			wait.Sleep(ctx, 200*time.Millisecond)
-		}
-		close(locked)
-		<-released
-		_ = lock.Close()
-	}()
-	select {
-	case <-opened:
-		<-locked
-	case <-time.After(folderPatience):
-	}
-	return func() { close(released) }
 }

@@ -44,7 +44,7 @@ func TestOnlyARunWithoutProgressIsStopped(t *testing.T) {
 			began := time.Now()
 			err := Serve(t.Context(), in, &out, Work{
 				Progress: func() (api.RunProgress, uint64) { return api.RunProgress{}, uint64(min(time.Since(began), c.moves)) },
-				Backup: func(ctx context.Context, _ *api.CentralJob, _ time.Duration) Outcome {
+				Backup: func(ctx context.Context, _ *api.CentralJob, _ time.Duration, _ *Hooks) Outcome {
 					if <-ctx.Done(); c.ignoresTheStop {
 						<-t.Context().Done()
 					}
@@ -65,7 +65,7 @@ func TestAProcessThatSendsNoNotesIsKilled(t *testing.T) {
 	}
 	lookEvery = time.Millisecond
 	defer func() { lookEvery = time.Second }()
-	outcome := InProcess([]string{sleep, "3600"}, t.TempDir(), io.Discard)(t.Context(), api.AgentJob{}, func(api.RunProgress, record.ID) {})
+	outcome := Processes{[]string{sleep, "3600"}, t.TempDir(), io.Discard}.Backup(t.Context(), api.AgentJob{}, func(api.RunProgress, record.ID) {})
 	if outcome.State != api.RunFailed || !strings.Contains(outcome.Message, errNoNotes.Error()) {
 		t.Errorf("the run ended as %+v", outcome)
 	}
@@ -81,7 +81,7 @@ func TestARunTakesItsLockOnceAHungFolderAnswers(t *testing.T) {
 		return file
 	}
 	synctest.Test(t, func(t *testing.T) {
-		unlock := lockOnceOpen(t.Context(), func() *os.File {
+		_, unlock := lockOnceOpen(t.Context(), true, func() *os.File {
 			time.Sleep(2 * folderPatience)
 			return open()
 		})

@@ -25,31 +25,32 @@ func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
 		return cmd.Run()
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	return run(ctx, cmd)
-}
-
-// RunThrough runs a command in a session of its own, which no interruption of this program reaches. Away from a terminal, it ends with limit.
-// leader are the arguments that make this program call Lead with those that follow.
-func RunThrough(limit context.Context, cmd *exec.Cmd, leader ...string) error {
-	if attached, _ := terminal(); attached && cmd.Err == nil {
-		if started, err := runAtTerminal(cmd, leader); started {
-			return err
-		}
-	}
-	Detach(cmd)
-	return run(limit, cmd)
-}
-
-// Detach gives a command that has yet to start a session of its own, without a terminal.
-func Detach(cmd *exec.Cmd) { cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} }
-
-func run(ctx context.Context, cmd *exec.Cmd) error {
 	wait, err := start(ctx, cmd)
 	if err != nil {
 		return err
 	}
 	return wait()
 }
+
+// RunThrough runs a command in a session of its own, which no interruption of this program reaches. It ends with limit.
+// Away from a terminal, began hears its ID. leader are the arguments that make this program call Lead with those that follow.
+func RunThrough(limit context.Context, cmd *exec.Cmd, began func(pid int), leader ...string) error {
+	if attached, _ := terminal(); attached && cmd.Err == nil {
+		if started, err := runAtTerminal(limit, cmd, leader); started {
+			return err
+		}
+	}
+	Detach(cmd)
+	wait, err := start(limit, cmd)
+	if err != nil {
+		return err
+	}
+	began(cmd.Process.Pid)
+	return wait()
+}
+
+// Detach gives a command that has yet to start a session of its own, without a terminal.
+func Detach(cmd *exec.Cmd) { cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} }
 
 // Start starts a command that ends with ctx, as does all that it has started. wait waits for all of those then.
 // At a terminal only the command itself is ended. It stays in the shell's job there, so that fg lets it ask for a password.
@@ -64,17 +65,15 @@ func start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {
 		return nil, err
 	}
 	send := func(signal syscall.Signal) (gone bool) {
-		if cmd.SysProcAttr.Setpgid || cmd.SysProcAttr.Setsid {
-			return errors.Is(syscall.Kill(-cmd.Process.Pid, signal), syscall.ESRCH)
-		}
 		return errors.Is(cmd.Process.Signal(signal), os.ErrProcessDone)
+	}
+	if cmd.SysProcAttr.Setpgid || cmd.SysProcAttr.Setsid {
+		send = toGroup(cmd.Process.Pid)
 	}
 	ended := make(chan struct{})
 	unwatch := context.AfterFunc(ctx, func() {
 		defer close(ended)
-		if !endsBy(send, syscall.SIGTERM) {
-			endsBy(send, syscall.SIGKILL)
-		}
+		end(send)
 	})
 	return func() error {
 		err := cmd.Wait()
@@ -84,6 +83,17 @@ func start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {
 		}
 		return err
 	}, nil
+}
+
+func toGroup(id int) func(syscall.Signal) (gone bool) {
+	return func(signal syscall.Signal) bool { return errors.Is(syscall.Kill(-id, signal), syscall.ESRCH) }
+}
+
+// end asks all that send reaches to end, and kills what has not after Grace.
+func end(send func(syscall.Signal) (gone bool)) {
+	if !endsBy(send, syscall.SIGTERM) {
+		endsBy(send, syscall.SIGKILL)
+	}
 }
 
 // endsBy reports whether a signal has ended, within Grace, all that send reaches.

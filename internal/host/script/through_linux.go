@@ -1,6 +1,7 @@
 package script
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,9 +15,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// endCommand has a leader end its command.
+const endCommand = syscall.SIGUSR1
+
 // runAtTerminal gives a command a session and a terminal of its own, so that it can ask for a password
 // though no signal from the user's terminal reaches it. It reports false if it could not start that.
-func runAtTerminal(cmd *exec.Cmd, leader []string) (started bool, _ error) {
+func runAtTerminal(limit context.Context, cmd *exec.Cmd, leader []string) (started bool, _ error) {
 	r, inner, err := openRelay()
 	if err != nil {
 		return false, nil
@@ -38,6 +42,7 @@ func runAtTerminal(cmd *exec.Cmd, leader []string) (started bool, _ error) {
 		return false, nil
 	}
 	_, _ = io.Copy(io.Discard, starting) // From here on, only the command has its terminal open.
+	defer context.AfterFunc(limit, func() { _ = lead.Process.Signal(endCommand) })()
 	ended := make(chan struct{})
 	go func() {
 		err = lead.Wait()
@@ -65,12 +70,14 @@ func Lead(args []string) (int, error) {
 	// It must outlast the command, which would inherit a signal that is ignored. SIGHUP comes if the job is killed.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
 	cmd := &exec.Cmd{Path: args[1], Args: args[2:], Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Foreground: true, Ctty: tty}
-	err = cmd.Start()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Foreground: true, Ctty: tty}
+	limit, stop := signal.NotifyContext(context.Background(), endCommand)
+	defer stop()
+	wait, err := start(limit, cmd)
 	if _, _ = unix.Close(tty), unix.Close(tty+1); err != nil {
 		return notStarted, err
 	}
-	if err := cmd.Wait(); cmd.ProcessState == nil {
+	if err := wait(); cmd.ProcessState == nil {
 		return notStarted, err
 	}
 	takeForeground()

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -76,6 +77,29 @@ func TestAtATerminalNeitherCtrlCNorAHangUpEndsACommandThatRunsThrough(t *testing
 	}
 }
 
+func TestACommandThatRunsThroughEndsIfTheUserInsists(t *testing.T) {
+	for name, press := range map[string]string{"at a terminal": ctrlC, "without one": `kill -s INT $JOB; `} {
+		script := press + await("asked") + `while :; do sleep .3; ` + press + `done`
+		t.Run(name, throughCase{script: script, noTerminal: press != ctrlC, interrupted: true, fails: true}.run)
+	}
+}
+
+func TestKeysThatArePressedInARowDoNotInsist(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pressed, asked := make(chan os.Signal), 0
+		go func() {
+			for range 6 {
+				pressed <- os.Interrupt
+				time.Sleep(readingTime / 5)
+			}
+		}()
+		if began := time.Now(); !insists(t.Context(), pressed, func() { asked++ }) || time.Since(began) != readingTime || asked != 1 {
+			t.Errorf("it ended after %v and %d questions", time.Since(began), asked)
+		}
+		time.Sleep(readingTime)
+	})
+}
+
 const leadInTest = "MESHVAULT_TEST_LEADS"
 
 func TestMain(m *testing.M) {
@@ -120,7 +144,9 @@ func (c throughCase) job(t *testing.T) {
 	deadline, cancel := context.WithTimeout(ctx, 5*time.Minute) // Only a failing test waits for it.
 	defer cancel()
 	context.AfterFunc(deadline, func() { _ = input.Close() })
-	if err := RunThrough(context.Background(), cmd, leadInTest); (err != nil) != c.fails {
+	limit, release := UntilInsisted(context.Background(), func() { _ = os.WriteFile(os.Getenv("DIR")+"/asked", nil, 0o600) })
+	defer release()
+	if err := RunThrough(limit, cmd, func(int) {}, leadInTest); (err != nil) != c.fails {
 		t.Errorf("the script ends with %v", err)
 	}
 	if c.interrupted {

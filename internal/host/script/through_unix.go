@@ -2,7 +2,10 @@
 
 package script
 
-import "os/exec"
+import (
+	"context"
+	"os/exec"
+)
 
 // runAtTerminal can give a command a terminal of its own only on Linux.
-func runAtTerminal(*exec.Cmd, []string) (started bool, _ error) { return false, nil }
+func runAtTerminal(context.Context, *exec.Cmd, []string) (started bool, _ error) { return false, nil }
