@@ -29,11 +29,21 @@ var (
 	errStuck      = errors.New("the chunks that were fetched did not complete the snapshot")
 )
 
-// checkers bound the checks at the site's nodes, so that a backlog does not crowd out tonight's.
-type checkers struct{ prompt, patient *semaphore.Weighted }
+// checkers bound the checks of each lane at the site's nodes, so that a backlog does not crowd out tonight's.
+type checkers [schedule.Lanes]*semaphore.Weighted
 
-func newCheckers(nodes int) checkers {
-	return checkers{semaphore.NewWeighted(int64(24 * max(nodes, 1))), semaphore.NewWeighted(int64(8 * max(nodes, 1)))}
+func newCheckers(nodes int) (c checkers) {
+	for lane := range schedule.Lanes {
+		eachNode := 4
+		switch lane {
+		case schedule.UrgentLane, schedule.FreshLane:
+			eachNode = 24
+		case schedule.FirstFreshLane, schedule.MissedLane, schedule.HistoryLane:
+			eachNode = 8
+		}
+		c[lane] = semaphore.NewWeighted(int64(eachNode * max(nodes, 1)))
+	}
+	return c
 }
 
 // check is one step of a transfer: the snapshot is put before the gate, which says what it lacks.
@@ -155,10 +165,7 @@ func scheduled(wants []want, skip int) (all []schedule.Want) {
 
 // settle has a node put the snapshot before the gate.
 func (c *check) settle() (*settleResult, error) {
-	checkers := c.checkers.prompt
-	if c.Patient() {
-		checkers = c.checkers.patient
-	}
+	checkers := c.checkers[c.Lane()]
 	if err := checkers.Acquire(c.ctx, 1); err != nil {
 		return nil, err
 	}

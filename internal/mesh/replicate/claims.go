@@ -35,6 +35,8 @@ type attempt struct {
 	transfers []*schedule.Transfer
 	// onStalledLink says that its link has stalled. It then claims nothing, so that no other snapshot waits for it.
 	onStalledLink bool
+	// backlog says that it is none of tonight's data.
+	backlog bool
 	// staged is since when it has been in an open pack. demanded says that a check waits for it.
 	staged   time.Time
 	demanded bool
@@ -51,7 +53,7 @@ type claims struct {
 	// flushing are the nodes that have a flush under way, and flushed is when one was last asked to.
 	flushing map[uint64]bool
 	flushed  time.Time
-	// awaited are the links that have brought open attempts for which a check waits.
+	// awaited are the links that have brought open attempts for which a check waits, and whether any of those is tonight's.
 	awaited map[*schedule.Link]bool
 }
 
@@ -103,7 +105,7 @@ func (c *claims) staged(a *attempt) {
 
 func (c *claims) noteAwaited(a *attempt) {
 	if a.demanded && !a.staged.IsZero() {
-		c.awaited[a.from] = true
+		c.awaited[a.from] = c.awaited[a.from] || !a.backlog
 	}
 }
 
@@ -135,8 +137,11 @@ func (c *claims) end(a *attempt) {
 func (d *director) startFlushes() {
 	c, now := &d.claims, time.Now()
 	busy := d.queue.Drain()
-	for link := range c.awaited { // A backlog on one link is no reason to hold up what another has brought.
+	for link, fresh := range c.awaited { // A backlog is no reason to hold up tonight's data, or what another link has brought.
 		stats := link.Stats()
+		if fresh {
+			stats = link.FreshStats()
+		}
 		busy = min(busy, schedule.TimeFor(stats.Owed, stats.Speed))
 	}
 	// Compressed files are asked for only after a check, and take long to open.

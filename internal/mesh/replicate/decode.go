@@ -18,7 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
-func (r *Replicator) decode(ctx context.Context, b *body, loan *buffer.Loan) ([]block.Block, error) {
+func (r *Replicator) decode(ctx context.Context, b *body, old bool, loan *buffer.Loan) ([]block.Block, error) {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
@@ -31,10 +31,14 @@ func (r *Replicator) decode(ctx context.Context, b *body, loan *buffer.Loan) ([]
 		}
 		defer release()
 	} else if len(b.segment.Bases) > 0 || parsed.Work() >= cpu.MuchWork {
-		if err := r.decoders.Acquire(ctx, 1); err != nil {
+		decoders := r.decoders
+		if old {
+			decoders = r.oldDecoders
+		}
+		if err := decoders.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		defer r.decoders.Release(1)
+		defer decoders.Release(1)
 	}
 	return b.decode(ctx, r.Store.Lenient, r.Store.CPU, r.zstdEncoders, loan)
 }

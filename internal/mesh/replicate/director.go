@@ -46,12 +46,13 @@ type director struct {
 	// fetches has what ends each fetch that is under way.
 	fetches map[*schedule.Segment]context.CancelFunc
 	// unpacking counts the segments between a link and an open pack.
-	unpacking int
-	claims    claims
-	ending    ending
-	holders   holders
-	// lookup is the one that fetches may still join, or nil.
-	lookup *sharedLookup
+	// unpackingOld is those of them that are a backlog's.
+	unpacking, unpackingOld int
+	claims                  claims
+	ending                  ending
+	holders                 holders
+	// lookups are those that fetches may still join, by whether they are a backlog's.
+	lookups map[bool]*sharedLookup
 	fullness
 	// pushWasted is when a push last brought little that was needed, as when hosts of several sites take one update.
 	pushWasted time.Time
@@ -72,6 +73,7 @@ func (r *Replicator) direct(ctx context.Context) {
 		filled: make(chan struct{}, 1), checkers: newCheckers(len(r.Group.Members())),
 		queue: schedule.New(rand.Uint64()), claims: newClaims(), meters: map[string]*meter{}, avoided: map[string]string{}, told: map[string]toldCap{},
 		checks: map[*schedule.Transfer]context.CancelFunc{}, fetches: map[*schedule.Segment]context.CancelFunc{},
+		lookups: map[bool]*sharedLookup{},
 	}
 	d.full = d.Store.Capacity.DownToKept() && d.Store.Capacity.Space(ctx).TakesCopies(segmentSize) != nil // or it would learn that by dropping a window of segments
 	d.queue.Size = r.window
@@ -148,10 +150,12 @@ func (d *director) dispatch() (idle bool) {
 	for t := d.queue.NextCheck(); t != nil; t = d.queue.NextCheck() {
 		d.startCheck(t)
 	}
-	for d.unpacking < limit {
+	for d.unpacking < limit || d.unpacking-d.unpackingOld < limit/2 && !d.full && !d.closed {
 		next := d.queue.NextFetch
 		if d.closed || d.full && d.unpacking+len(d.fetches) > 0 {
 			next = d.queue.NextAdmitted
+		} else if d.unpacking >= limit {
+			next = d.queue.NextFresh
 		}
 		f, ok := next(time.Now())
 		if !ok {

@@ -40,7 +40,7 @@ func (e *ending) note(now time.Time, backup record.Key) {
 func (d *director) prepareEnding(now time.Time) {
 	for backup, heard := range d.ending {
 		t := d.queue.AwaitsCommit(backup)
-		if now.Sub(heard) > endingFor || d.queue.Drain() > endingFor { // In a long night, a moment gains nothing and costs seeks.
+		if now.Sub(heard) > endingFor || d.queue.FreshDrain() > endingFor { // In a long night, a moment gains nothing and costs seeks.
 			delete(d.ending, backup)
 			continue
 		}

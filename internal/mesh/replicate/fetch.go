@@ -128,7 +128,7 @@ func (r *Replicator) unpack(ctx context.Context, p *unpackOrder) (*rpc.Empty, er
 func (r *Replicator) stage(ctx context.Context, b *body, p *unpackOrder) error {
 	var loan buffer.Loan
 	defer loan.End()
-	blocks, err := r.decode(ctx, b, &loan)
+	blocks, err := r.decode(ctx, b, p.Old, &loan)
 	if err == nil && p.Surplus {
 		blocks, err = r.Store.Locator.Lacking(ctx, blocks)
 	}

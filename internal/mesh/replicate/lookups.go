@@ -27,19 +27,24 @@ type sharedLookup struct {
 // joinLookup returns a function that completes the order with what the site holds, or leaves that
 // to the node. A node looks up bases itself, since it remembers where they are. It needs the director's mutex.
 func (d *director) joinLookup(f schedule.Fetch, order *fetchOrder) (await func(context.Context)) {
-	link := d.queue.Link(f.From.Site).Stats()
+	link, drain := d.queue.Link(f.From.Site).FreshStats(), d.queue.FreshDrain()
+	if f.Backlog {
+		link, drain = d.queue.Link(f.From.Site).Stats(), d.queue.Drain()
+	}
 	queued := schedule.TimeFor(link.Asked-int64(f.Size), link.Speed)
 	deep := queued >= 2*link.Trip+gatherFor
 	// A link that has asked for all that it can get loses nothing either, in the midst of the site's work.
-	slack := link.Owed == link.Asked && time.Since(d.effort.began) > midst && d.queue.Drain() > midst
+	slack := link.Owed == link.Asked && time.Since(d.effort.began) > midst && drain > midst
 	if f.Inline || f.Ticket != 0 || f.Failures > 0 || len(order.Segment.Bases) > 0 || link.Rate == 0 || !deep && !slack {
 		return func(context.Context) {}
 	}
-	if d.lookup == nil {
-		d.lookup = &sharedLookup{done: make(chan struct{})}
-		d.wg.Go(d.runLookup)
+	l := d.lookups[f.Backlog]
+	if l == nil {
+		l = &sharedLookup{done: make(chan struct{})}
+		d.lookups[f.Backlog] = l
+		d.wg.Go(func() { d.runLookup(f.Backlog) })
 	}
-	l, first := d.lookup, len(d.lookup.names)
+	first := len(l.names)
 	l.names = append(l.names, order.Segment.Names...)
 	return func(ctx context.Context) {
 		select {
@@ -60,11 +65,11 @@ func (d *director) joinLookup(f schedule.Fetch, order *fetchOrder) (await func(c
 	}
 }
 
-func (d *director) runLookup() {
+func (d *director) runLookup(backlog bool) {
 	wait.Sleep(d.ctx, gatherFor)
 	d.mu.Lock()
-	l := d.lookup
-	d.lookup = nil
+	l := d.lookups[backlog]
+	delete(d.lookups, backlog)
 	d.mu.Unlock()
 	defer close(l.done)
 	ctx, cancel := context.WithTimeout(d.ctx, 4*gatherFor)

@@ -27,7 +27,7 @@ func (v *view) planOf(absent chunk.Name) schedule.Plan {
 func (d *director) startPlan(f schedule.Fetch) {
 	t, plan := f.Transfer, *f.Plan
 	order := &planOrder{
-		Request: planRequest{Snapshot: t.ID, Root: plan.Root, Base: plan.Base, From: plan.From, Skip: plan.Skip},
+		Request: planRequest{Snapshot: t.ID, Root: plan.Root, Base: plan.Base, From: plan.From, Skip: plan.Skip, Old: f.Backlog},
 		From:    source{Site: f.From.Site, Turn: f.Failures + t.Failures},
 	}
 	// The holder may need long to find where the page starts.

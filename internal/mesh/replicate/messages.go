@@ -192,6 +192,8 @@ type planRequest struct {
 	// Snapshot is the one that has Root.
 	Snapshot record.ID  `cbor:"4,keyasint"`
 	From     chunk.Name `cbor:"5,keyasint"`
+	// Old marks a backlog, which should make way for other work.
+	Old bool `cbor:"6,keyasint,omitzero"`
 }
 
 // planReply names the segments in which to ask for those nodes.
@@ -280,6 +282,8 @@ type unpackOrder struct {
 	Run     store.Run
 	// Flush has it written at once, for an errand or to find out whether a full site has room again.
 	Flush bool
+	// Old marks a backlog.
+	Old bool `cbor:",omitzero"`
 }
 
 type failure struct{ Message string }

@@ -213,7 +213,7 @@ func (d *director) trySegment(ctx context.Context, site string, w want, shares m
 	defer b.memory.Release()
 	var loan buffer.Loan
 	defer loan.End()
-	blocks, err := d.decode(ctx, b, &loan)
+	blocks, err := d.decode(ctx, b, false, &loan)
 	for _, b := range blocks {
 		for _, c := range b.Chunks {
 			shares[c.Name] = float64(len(b.Encoded)) / float64(max(b.Size(), 1))

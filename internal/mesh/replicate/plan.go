@@ -53,6 +53,12 @@ func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planRepl
 		return nil, err
 	}
 	began, key := time.Now(), planRequest{Root: req.Root, Base: req.Base}
+	if req.Old && req.Skip == 0 { // A later page has been made ahead.
+		if err := r.oldPlanners.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer r.oldPlanners.Release(1)
+	}
 	reply, next, err := r.plans.page(ctx, key, req.Skip, func(ctx context.Context, emit func(*planReply, int) error) (*planReply, error) {
 		p := &planner{Replicator: r, req: req, emit: emit}
 		err := p.walk(ctx, req.Base)

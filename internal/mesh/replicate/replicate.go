@@ -79,8 +79,9 @@ type Replicator struct {
 	// encoders and decoders bound the segments being worked on, and so their memory.
 	// They are apart so that the links never wait behind what has already arrived.
 	encoders, decoders *semaphore.Weighted
-	// oldEncoders take the place of encoders for a backlog, behind which uploads and fresh segments must not queue.
-	oldEncoders *semaphore.Weighted
+	// oldEncoders and oldDecoders take their places for a backlog, behind which uploads and fresh segments must not queue.
+	// oldPlanners bound a backlog's plans, which would otherwise crowd the site's own backups off its processors.
+	oldEncoders, oldDecoders, oldPlanners *semaphore.Weighted
 	// recoders bounds thorough encodings, which may only use idle processors.
 	recoders *semaphore.Weighted
 	opener   archive.Opener
@@ -110,6 +111,7 @@ func New(c Config) *Replicator {
 	r := &Replicator{
 		Config: c, window: schedule.Window, site: c.Credentials.Identity().Site, bodies: newBodies(memory),
 		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders), oldEncoders: semaphore.NewWeighted((coders + 1) / 2),
+		oldDecoders: semaphore.NewWeighted(coders), oldPlanners: semaphore.NewWeighted(max(2*cpus, 8)),
 		recoders: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
 	}
 	r.opener.Memory, r.offers.memory, r.preparations.memory = memory, memory, memory

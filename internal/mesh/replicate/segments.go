@@ -26,6 +26,7 @@ const (
 func (d *director) startFetch(f schedule.Fetch) {
 	t := f.Transfer
 	a := &attempt{run: store.RunID(t.Backup), node: d.unpacker(f), from: d.queue.Link(f.From.Site), ended: make(chan struct{})}
+	a.backlog = f.Backlog
 	ready := f.From.Ready && d.holders.atHand(time.Now(), f.ID)
 	order := &fetchOrder{
 		want: want{f.Segment.Segment, f.Size}, From: source{Site: f.From.Site, Node: f.From.Node, Ready: ready, Turn: f.Failures},
@@ -101,7 +102,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		d.queue.Postpone(time.Now(), f.Segment)
 		return
 	}
-	d.unpacking++
+	d.countUnpacking(f, 1)
 	errand := f.Transfer.IsErrand()
 	wasFull, origin, run := d.full && !f.Transfer.IsAdmitted(), f.Transfer.Origin(), d.runOf(f)
 	if fetched {
@@ -127,7 +128,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		}
 	}
 	if brought && !result.Unpacked {
-		result.Unpack.Run, result.Unpack.Flush = run, wasFull || errand
+		result.Unpack.Run, result.Unpack.Flush, result.Unpack.Old = run, wasFull || errand, f.Backlog
 		_, err = consensus.CallMember(d.ctx, d.Group, d.Client, a.node, doUnpack, result.Unpack)
 	}
 	if err != nil {
@@ -151,7 +152,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.unpacking--
+	d.countUnpacking(f, -1)
 	if brought && err == nil && !errand {
 		d.claims.staged(a)
 		if result.Relayable {
@@ -167,5 +168,11 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		d.queue.Stored(f.Segment)
 	} else {
 		d.queue.Retry(time.Now(), f.Segment)
+	}
+}
+
+func (d *director) countUnpacking(f schedule.Fetch, sign int) {
+	if d.unpacking += sign; f.Backlog {
+		d.unpackingOld += sign
 	}
 }

@@ -22,22 +22,34 @@ func (d *director) followUnread() {
 }
 
 func (d *director) noteUnread() {
-	contacts := d.Gossip.Contacts()
-	var unread map[string]uint64
-	d.Group.Look(func(r kv.Reader) { unread = unreadByAuthor(r, contacts) })
+	contacts, lags := d.Gossip.Contacts(), map[string]schedule.Lag{}
+	d.Group.Look(func(r kv.Reader) {
+		for site, unread := range unreadByAuthor(r, contacts) {
+			lags[site] = schedule.Lag{Unread: unread}
+		}
+		for _, c := range contacts {
+			lag := lags[c.Site]
+			for log, seq := range c.Has {
+				head := ledger.HeadOf(r, log).Seq
+				lag.Unsent += head - min(head, seq)
+			}
+			lags[c.Site] = lag
+		}
+	})
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	now, wasHolding := time.Now(), d.queue.Holding()
-	d.queue.Behind(now, unread)
-	switch holding := d.queue.Holding(); {
-	case holding && !wasHolding:
-		d.catchUp = catchUp{began: now, asked: d.catchUp.asked}
-		d.Log.Info("far behind in the catalog, so missed snapshots wait", "unread", unread, "asked", d.catchUp.asked)
-	case wasHolding && !holding:
-		d.Log.Info("missed snapshots are fetched now", "waited", now.Sub(d.catchUp.began), "unread", unread, "asked", d.catchUp.asked)
-	}
-	if wasHolding {
+	now, c := time.Now(), &d.catchUp
+	d.queue.Behind(now, lags)
+	ours, theirs := d.queue.Holding()
+	if c.ours || c.theirs { // One of several holds may have ended.
 		wait.Wake(d.wake)
+	}
+	if ours && !c.ours {
+		c.began, c.tonight = now, false
+	}
+	if ours != c.ours || theirs != c.theirs {
+		c.ours, c.theirs = ours, theirs
+		d.Log.Info("catching up", "held_for_own_records", ours, "held_for_peers_records", theirs, "lags", lags, "asked", c.asked)
 	}
 }
 
@@ -65,6 +77,8 @@ func unreadByAuthor(r kv.Reader, contacts []gossip.Contact) map[string]uint64 {
 // catchUp is what the log tells of the last time that the site was far behind.
 type catchUp struct {
 	began time.Time
+	// ours and theirs are what the scheduler last said of its holds.
+	ours, theirs bool
 	// asked counts the term's requests, but for those of offered segments.
 	asked struct{ Plans, Segments int }
 	// tonight says that the site has since asked for a snapshot that was made after it began.
@@ -84,6 +98,6 @@ func (d *director) countRequest(f schedule.Fetch) {
 	}
 	if !c.tonight && !c.began.IsZero() && f.Transfer.Time.After(c.began) {
 		c.tonight = true
-		d.Log.Info("began on the snapshots made since the site was behind", "after", time.Since(c.began), "asked", c.asked)
+		d.Log.Info("catching up has reached the snapshots made since it began", "after", time.Since(c.began), "asked", c.asked)
 	}
 }

@@ -23,7 +23,27 @@ func (s *Scheduler) wasMissed(now time.Time, t *Transfer) bool {
 	})
 }
 
+// isLate reports whether a job's newest snapshot is of an earlier night: it is old, or the site has been far behind since
+// it was made. A bucket's seals never are, since tonight's needs all that they do.
+func (s *Scheduler) isLate(t *Transfer) bool {
+	h := s.holds.get(t.MadeAt)
+	return !t.Offered() && !t.Cumulative && (t.Arrived.Sub(t.Time) > tonightFor || h != nil && t.Time.Before(h.ours.began))
+}
+
+// Old reports whether the transfer is of an earlier night, and nobody waits for it.
+func (t *Transfer) Old() bool { return t.class >= late }
+
+// lift moves a late lead into the round, since one of tonight's snapshots waits for it.
+func (s *Scheduler) lift(lead *Transfer) {
+	c := thisRound
+	if lead.sized {
+		c = s.round.admit(lead, lead.need)
+	}
+	s.reclass(lead, c, lead.need)
+	s.advance(lead)
+}
+
 // isBacklog reports whether the segment is of a superseded snapshot, or is part of what its snapshot has missed.
 func (seg *Segment) isBacklog() bool {
-	return seg.class == history || seg.class != urgent && !seg.Offered && seg.Transfer.missed
+	return seg.class >= late || seg.class != urgent && !seg.Offered && seg.Transfer.missed
 }

@@ -15,25 +15,52 @@ const (
 	smallNeed = 1 << 20
 )
 
-// Checks wait in separate queues, so that thousands of long diffs hold up no snapshot that is nearly there.
+// Lane is a kind of check. Each has its own queue, and should have its own checkers, so
+// that a backlog holds up nothing of tonight, and thousands of long diffs no snapshot that is nearly there.
+type Lane uint8
+
+// The lanes. A lead is checked in a First lane until its need is known.
 const (
-	urgentCheck = iota
-	laterCheck  // of a lead whose need is known
-	firstCheck
-	historyCheck
-	checkKinds
+	UrgentLane Lane = iota
+	FreshLane
+	FirstFreshLane
+	MissedLane // of tonight's snapshots that need data of earlier nights
+	FirstMissedLane
+	LateLane
+	FirstLateLane
+	HistoryLane
+	Lanes
 )
+
+// Lane returns the one that the transfer's next check belongs in.
+func (t *Transfer) Lane() Lane {
+	later, first := FreshLane, FirstFreshLane
+	switch {
+	case t.class == urgent:
+		return UrgentLane
+	case t.class == history:
+		return HistoryLane
+	case t.class == late:
+		later, first = LateLane, FirstLateLane
+	case t.missed:
+		later, first = MissedLane, FirstMissedLane
+	}
+	if t.sized || t.planning {
+		return later
+	}
+	return first
+}
 
 type checkQueue struct {
 	heap[*Transfer]
 	room int
 }
 
-func newCheckQueues() (queues [checkKinds]checkQueue) {
+func newCheckQueues() (queues [Lanes]checkQueue) {
 	for i := range queues {
 		queues[i] = checkQueue{heap[*Transfer]{less: func(a, b *Transfer) bool { return a.Bytes < b.Bytes }}, 256}
 	}
-	queues[historyCheck].room = maxFilling * smallPerSlot // Most of a check's time is its wait for a flush, or for the listing.
+	queues[HistoryLane].room = maxFilling * smallPerSlot // Most of a check's time is its wait for a flush, or for the listing.
 	return queues
 }
 
@@ -81,18 +108,9 @@ func (s *Scheduler) advance(t *Transfer) {
 		close(t.errand)
 		return
 	}
-	kind := firstCheck
-	switch {
-	case t.class == urgent:
-		kind = urgentCheck
-	case t.class == history:
-		kind = historyCheck
-	case t.sized || t.planning:
-		kind = laterCheck
-	}
-	if t.check != &s.checks[kind] {
-		t.check = &s.checks[kind]
-		t.check.push(t)
+	if q := &s.checks[t.Lane()]; t.check != q {
+		t.check = q
+		q.push(t)
 	}
 }
 
@@ -104,9 +122,6 @@ func (t *Transfer) due() bool {
 func (t *Transfer) mayNeedNoPlan() bool {
 	return t.lateOffers && t.segments.len() == 1 && t.segments.first.key.Plan != nil
 }
-
-// Patient reports whether the transfer's checks should make way for those of others.
-func (t *Transfer) Patient() bool { return t.class == history || !t.sized && t.class != urgent }
 
 // NextCheck returns a snapshot that should be put before the gate, or nil. Checked must follow.
 func (s *Scheduler) NextCheck() *Transfer {
@@ -190,8 +205,12 @@ func (s *Scheduler) place(now time.Time, t *Transfer, need int64, more bool) boo
 		need = max(need, t.Bytes)
 	}
 	j := t.of
-	superseded := t.class < running && t.class > urgent && j.newest != nil && j.newest != t
-	if superseded && !j.switched && s.owed(thisRound)+need > smallNeed && j.hardlyBegun(need) {
+	superseded := t.class.leads() && j.newest != nil && j.newest != t
+	ahead := thisRound
+	if t.class == late {
+		ahead = late
+	}
+	if superseded && !j.switched && s.owed(ahead)+need > smallNeed && j.hardlyBegun(need) {
 		j.switched = true
 		s.makeWay(t)
 		s.steer(now, j)

@@ -183,7 +183,7 @@ func (t *Transfer) slotShare() int {
 
 // fillGaps starts the middle snapshots of gaps, as far as there is room. It shelves those that are stranded.
 func (s *Scheduler) fillGaps() {
-	for len(s.gaps) > 0 && s.filling < maxFilling*smallPerSlot && !s.Holding() {
+	for len(s.gaps) > 0 && s.filling < maxFilling*smallPerSlot {
 		gap := slices.DeleteFunc(s.gaps[0], func(t *Transfer) bool {
 			if t.stage == queued && t.of.newest != t && s.stranded(s.swept, t) {
 				t.stage = resting
@@ -197,6 +197,10 @@ func (s *Scheduler) fillGaps() {
 		}
 		middle := len(gap) / 2
 		t := gap[middle]
+		if h := s.holdOnHistory(t); h != nil {
+			h.gaps = append(h.gaps, gap)
+			continue
+		}
 		t.sides = [][]*Transfer{gap[middle+1:], gap[:middle:middle]}
 		s.filling += t.slotShare()
 		s.sequence++

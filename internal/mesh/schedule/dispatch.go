@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// historyShare is the part of a link that history gets while other work waits. It is mostly
+	// historyShare is the part of a link that earlier nights get while other work waits. History is mostly
 	// deltas, in steps that follow one another, so what is left to the end can't fill the links.
 	historyShare = 0.1
 	// A link leaves a segment to another that has less than shortQueue of work, for at most leftFor.
@@ -51,9 +51,16 @@ func (s *Scheduler) Capacity() float64 {
 }
 
 // Drain returns how long the queue would take if nothing were added.
-func (s *Scheduler) Drain() time.Duration { return s.drain(history) }
+func (s *Scheduler) Drain() time.Duration { return TimeFor(s.Owed(), s.Capacity()) }
 
-func (s *Scheduler) drain(c class) time.Duration { return TimeFor(s.owed(c), s.Capacity()) }
+// FreshDrain is Drain without the bytes of a backlog.
+func (s *Scheduler) FreshDrain() time.Duration {
+	bytes := s.Owed() - s.waitingBacklog
+	for _, l := range s.links {
+		bytes -= l.old.load
+	}
+	return TimeFor(bytes, s.Capacity())
+}
 
 // Owed returns the bytes that wait for a link or are on one.
 func (s *Scheduler) Owed() int64 { return s.owed(history) }
@@ -69,11 +76,16 @@ func (s *Scheduler) owed(c class) int64 {
 // NextFetch starts one segment. It returns false when no link has both room and work.
 // Fetched, Planned or Retry must follow.
 func (s *Scheduler) NextFetch(now time.Time) (Fetch, bool) {
-	return s.next(now, func(*Transfer) bool { return true })
+	return s.next(now, func(*Segment) bool { return true })
 }
 
-// next starts a segment that is next in line, if it is of a transfer that is allowed.
-func (s *Scheduler) next(now time.Time, allowed func(*Transfer) bool) (Fetch, bool) {
+// NextFresh is NextFetch for a site that has no room for more of a backlog.
+func (s *Scheduler) NextFresh(now time.Time) (Fetch, bool) {
+	return s.next(now, func(seg *Segment) bool { return !seg.backlog })
+}
+
+// next starts a segment that is next in line, if it is allowed.
+func (s *Scheduler) next(now time.Time, allowed func(*Segment) bool) (Fetch, bool) {
 	if f, ok := s.nextUnasked(now, allowed); ok {
 		return f, true
 	}
@@ -84,10 +96,15 @@ func (s *Scheduler) next(now time.Time, allowed func(*Transfer) bool) (Fetch, bo
 	// The link that would deliver soonest chooses first, so that a last segment does not take the slowest.
 	slices.SortStableFunc(s.links, func(a, b *Link) int { return cmp.Compare(a.arrival(now, 0), b.arrival(now, 0)) })
 	for _, l := range s.links {
-		if !l.room(now, s.Drain()) {
-			continue
+		var seg *Segment
+		room := l.room(now, s.Drain())
+		if room {
+			seg = s.choose(now, l)
 		}
-		if seg := s.choose(now, l); seg != nil && allowed(seg.Transfer) && !s.pastItsShare(now, seg, l) && !s.savedForOpening(seg, l) {
+		if seg != nil && seg.class >= late && !allowed(seg) || !room && l.roomBesideBacklog(now) {
+			seg = s.chooseFresh(now, l)
+		}
+		if seg != nil && allowed(seg) && !s.pastItsShare(now, seg, l) && !s.savedForOpening(seg, l) {
 			return s.start(now, seg, l), true
 		}
 	}
@@ -95,9 +112,9 @@ func (s *Scheduler) next(now time.Time, allowed func(*Transfer) bool) (Fetch, bo
 }
 
 // nextUnasked starts a segment that needs no room on a link, since it has been sent already.
-func (s *Scheduler) nextUnasked(now time.Time, allowed func(*Transfer) bool) (Fetch, bool) {
+func (s *Scheduler) nextUnasked(now time.Time, allowed func(*Segment) bool) (Fetch, bool) {
 	for {
-		i := slices.IndexFunc(s.unasked, func(seg *Segment) bool { return seg.state != waiting || allowed(seg.Transfer) })
+		i := slices.IndexFunc(s.unasked, func(seg *Segment) bool { return seg.state != waiting || allowed(seg) })
 		if i < 0 {
 			return Fetch{}, false
 		}
@@ -111,7 +128,7 @@ func (s *Scheduler) nextUnasked(now time.Time, allowed func(*Transfer) bool) (Fe
 		if seg.Body != nil {
 			s.unqueue(seg)
 			seg.state, seg.flight = moving, flight{}
-			return Fetch{Segment: seg, From: Source{Site: l.Site}, Inline: true, Patience: l.patience()}, true
+			return Fetch{Segment: seg, From: Source{Site: l.Site}, Inline: true, Backlog: seg.backlog, Patience: l.patience()}, true
 		}
 		if seg.source(l) != nil {
 			f := s.start(now, seg, l)
@@ -123,16 +140,8 @@ func (s *Scheduler) nextUnasked(now time.Time, allowed func(*Transfer) bool) (Fe
 
 func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	t, size, from := seg.Transfer, s.likely(seg), seg.source(l)
-	onCredit := seg.class == history && l.waiting.upTo(running) > 0
-	switch {
-	case onCredit:
-		l.credit -= float64(size)
-	case seg.class == history:
-		l.credit = 0
-	case seg.class != urgent && l.waiting[history] > 0:
-		l.credit += float64(size) * historyShare / (1 - historyShare)
-	}
-	if seg.Plan == nil && (seg.class == thisRound || seg.class == nextRound) {
+	onCredit := l.account(seg.class, size)
+	if seg.Plan == nil && seg.class.leads() {
 		t.of.spent += int64(seg.Size)
 	}
 	for i := range seg.sources {
@@ -146,14 +155,35 @@ func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	seg.state, seg.flight = moving, l.start(now, seg, size)
 	seg.flight.probe, seg.flight.onCredit = probe, onCredit
 	s.inbound.spend(size)
-	return Fetch{Segment: seg, From: from.Source, Backlog: seg.isBacklog(), Patience: l.patience() << seg.Failures}
+	return Fetch{Segment: seg, From: from.Source, Backlog: seg.backlog, Patience: l.patience() << seg.Failures}
+}
+
+// account gives the older classes that wait their share of a segment that starts. It reports whether that passes more urgent work.
+func (l *Link) account(c class, size int) (onCredit bool) {
+	if onCredit = c >= late && l.waiting.upTo(c-1) > 0; onCredit {
+		l.credit[c] -= float64(size)
+		return true
+	}
+	l.credit[c] = 0
+	earned := float64(size) * historyShare / (1 - historyShare)
+	if c < late && l.waiting[late] > 0 && l.waiting[history] > 0 {
+		earned /= 2
+	}
+	for older := max(c+1, late); older <= history && c != urgent; older++ {
+		if l.waiting[older] > 0 {
+			l.credit[older] += earned
+		}
+	}
+	return false
 }
 
 // likely returns the bytes that a segment will probably move. A delta's size is not
 // known until it is made, and may be a hundredth of what was expected or four times it.
 func (s *Scheduler) likely(seg *Segment) int {
 	switch y := &seg.Transfer.yield; {
-	case seg.Exact || seg.Plan != nil:
+	case seg.Plan != nil:
+		return min(max(s.planSize, leastPlan), seg.Size)
+	case seg.Exact:
 		return seg.Size
 	case y.known():
 		return y.of(seg.Size)
@@ -167,21 +197,34 @@ func (s *Scheduler) choose(now time.Time, l *Link) *Segment {
 	if seg := s.first(now, l, urgent, urgent); seg != nil {
 		return seg
 	}
-	if old, ok := l.head(history); ok && l.credit >= float64(s.likely(old.seg)) && !s.soonerElsewhere(now, old.seg, l) {
-		return old.seg
+	for c := late; c <= history; c++ {
+		if old, ok := l.head(c); ok && l.credit[c] >= float64(s.likely(old.seg)) && !s.soonerElsewhere(now, old.seg, l) {
+			return old.seg
+		}
 	}
 	if seg := s.first(now, l, thisRound, running); seg != nil {
 		return seg
 	}
-	// What was left to others goes before history, if the link has nothing else.
-	if e, ok := l.firstLeft(); ok && e.seg.class < history && !s.soonerElsewhere(now, e.seg, l) {
-		return e.seg
-	}
-	if seg := s.first(now, l, history, history); seg != nil {
-		return seg
+	for c := late; c <= history; c++ {
+		// What was left to others goes before older work, if the link has nothing else.
+		if e, ok := l.firstLeft(); ok && e.seg.class < c && !s.soonerElsewhere(now, e.seg, l) {
+			return e.seg
+		}
+		if seg := s.first(now, l, c, c); seg != nil {
+			return seg
+		}
 	}
 	if e, ok := l.firstLeft(); ok && !s.soonerElsewhere(now, e.seg, l) {
 		return e.seg
+	}
+	return nil
+}
+
+// chooseFresh returns the segment that a link should carry next if that is of tonight's data, and otherwise nil.
+func (s *Scheduler) chooseFresh(now time.Time, l *Link) *Segment {
+	l.takeBack(now)
+	if seg := s.first(now, l, urgent, running); seg != nil && !seg.backlog {
+		return seg
 	}
 	return nil
 }
@@ -208,10 +251,11 @@ func (s *Scheduler) first(now time.Time, l *Link, from, to class) *Segment {
 // anotherHasRoom reports whether a link with little to do has the segment, or soon will. Leaving
 // it to that one is what makes sites fetch different segments from a slow origin, and trade them.
 func (s *Scheduler) anotherHasRoom(now time.Time, seg *Segment, l *Link) bool {
-	own := min(l.arrival(now, l.waiting.upTo(running)), shortQueue)
+	ahead := min(max(seg.class, running), late)
+	own := min(l.arrival(now, l.waiting.upTo(ahead)), shortQueue)
 	return slices.ContainsFunc(seg.sources, func(from source) bool {
 		other := from.link
-		return other != l && !from.left && other.flows(now) && other.arrival(now, other.waiting.upTo(running)+int64(seg.Size)) < own
+		return other != l && !from.left && other.flows(now) && other.arrival(now, other.waiting.upTo(ahead)+int64(seg.Size)) < own
 	})
 }
 

@@ -27,7 +27,7 @@ func (t *Transfer) IsErrand() bool { return t.errand != nil }
 
 // NextAdmitted is NextFetch for a site that has no room for copies.
 func (s *Scheduler) NextAdmitted(now time.Time) (Fetch, bool) {
-	return s.next(now, (*Transfer).IsAdmitted)
+	return s.next(now, func(seg *Segment) bool { return seg.Transfer.admitted })
 }
 
 // Admit has NextAdmitted start the segments of one pending snapshot, in place of any earlier one. That is then hurried.

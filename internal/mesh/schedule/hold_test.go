@@ -9,7 +9,7 @@ import (
 // behind tells site 1, at each tick, how many of site 0's records are unread.
 func (m *mesh) behind(unread func(since time.Duration) uint64) {
 	began := m.since()
-	m.every(tick, func() { m.sites[1].Behind(m.now, map[string]uint64{"0": unread(m.since() - began)}) })
+	m.every(tick, func() { m.sites[1].Behind(m.now, map[string]Lag{"0": {Unread: unread(m.since() - began)}}) })
 }
 
 // falling is a backlog that is read at an even pace, and ends after so long.
@@ -47,7 +47,7 @@ func TestLeadsThatBeganBeforeAHoldAreCalledBack(t *testing.T) {
 	m := newMesh(t, 2)
 	s := m.sites[1]
 	s.Pending(m.now, m.save(0, "h", m.data(mib)).Snapshot)
-	s.Behind(m.now, map[string]uint64{"0": 2 * farBehind})
+	s.Behind(m.now, map[string]Lag{"0": {Unread: 2 * farBehind}})
 	if s.NextCheck() != nil {
 		t.Error("the snapshot is checked")
 	}
@@ -108,12 +108,33 @@ func TestHoldsLeaveHalfOfTheTimeHoweverOftenTheyBegin(t *testing.T) {
 	s, held := New(0), time.Duration(0)
 	const span = 4 * longestHold
 	for d := time.Duration(0); d < span; d += time.Second {
-		s.Behind(epoch.Add(d), map[string]uint64{"0": falling(time.Minute)(d % (time.Minute + time.Second))})
-		if s.Holding() {
+		s.Behind(epoch.Add(d), map[string]Lag{"0": {Unread: falling(time.Minute)(d % (time.Minute + time.Second))}})
+		if on, _ := s.Holding(); on {
 			held += time.Second
 		}
 	}
 	if held < span/3 || held > span/2 {
 		t.Errorf("an origin that fell behind each minute was held for %v of %v", held, span)
 	}
+}
+
+func TestASiteThatReadsABacklogIsAskedOnlyForTonight(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 2)
+	m.every(tick, func() {
+		m.sites[1].Behind(m.now, map[string]Lag{"0": {Unread: falling(5 * time.Second)(m.since()), Unsent: falling(time.Minute)(m.since())}})
+	})
+	missed := []*snapshot{m.save(0, "h", m.data(mib)), m.save(0, "h", m.data(mib)), m.save(0, "other", m.data(mib))}
+	for _, snap := range missed {
+		snap.Time = snap.Time.Add(-time.Hour)
+	}
+	m.publish(missed...)
+	m.runFor(20 * time.Second)
+	tonight := m.save(0, "h", m.data(mib))
+	m.publish(tonight)
+	within(t, "tonight's", m.finish(tonight), time.Second, 2)
+	if m.runFor(30 * time.Second); m.sent[0][1] > mib {
+		t.Errorf("it has sent %d bytes", m.sent[0][1])
+	}
+	within(t, "the rest", m.finish(), 10*time.Second, 1.2)
 }

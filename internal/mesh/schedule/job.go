@@ -135,10 +135,12 @@ func (s *Scheduler) startNewest(now time.Time, j *job) {
 	for _, lead := range slices.Clone(j.leads) {
 		if !lead.sizing() && (!lead.sized || j.hardlyBegun(lead.need) || next.Bytes < lead.waiting) {
 			s.makeWay(lead)
+		} else if lead.class == late && !s.isLate(next) {
+			s.lift(lead)
 		}
 	}
-	if o := s.holder(next); o != nil {
-		o.jobs.add(j)
+	if h := s.holdOnNewest(next); h != nil {
+		h.jobs.add(j)
 		return
 	}
 	start := j.newestSince.Add(formingTime)
@@ -199,9 +201,14 @@ func (s *Scheduler) lead(now time.Time, t *Transfer) {
 	j.leads = append(j.leads, t)
 	j.newestSince = time.Time{}
 	t.moved = now
-	if t.Offered() {
+	switch {
+	case t.Offered():
+		t.class = min(t.class, running) // It may have been late before its offers came.
 		s.size(t, t.waiting)
-	} else {
+	case s.isLate(t):
+		t.missed = true
+		s.reclass(t, late, 0)
+	default:
 		s.reclass(t, thisRound, 0)
 	}
 	s.activate(t)

@@ -47,8 +47,13 @@ type Link struct {
 	// flying are the segments that it carries, oldest first, and load is their likely bytes.
 	flying []*Segment
 	load   int64
-	// credit is the bytes that history may take ahead of other work.
-	credit float64
+	// old is the part of those that is a backlog's.
+	old struct {
+		count int
+		load  int64
+	}
+	// credit is the bytes that late snapshots, and history, may take ahead of more urgent work.
+	credit [classes]float64
 	epoch  uint64
 
 	// failing says that a fetch has failed since one last brought anything.
@@ -88,7 +93,7 @@ type flight struct {
 	late time.Duration
 	// full says that the window was in full use, so that a slow delivery means a slow link.
 	full bool
-	// onCredit says that it is history which has passed other work.
+	// onCredit says that it has passed more urgent work.
 	onCredit, probe, recalled bool
 }
 
@@ -133,6 +138,13 @@ type Stats struct {
 // Stats returns the link's present figures.
 func (l *Link) Stats() Stats {
 	return Stats{l.trip, l.shown(), l.speed(), l.limit.rate, l.waiting.upTo(history) + l.load, l.load}
+}
+
+// FreshStats is Stats without the bytes of a backlog, which tonight's data passes.
+func (l *Link) FreshStats() Stats {
+	s := l.Stats()
+	s.Owed, s.Asked = s.Owed-l.waitingBacklog-l.old.load, s.Asked-l.old.load
+	return s
 }
 
 // Crossed notes how long a segment and its request were on the link. Its rate is
@@ -256,6 +268,12 @@ func (l *Link) room(now time.Time, drain time.Duration) bool {
 	return l.usable(now) && l.unsent(now) < l.window()+slack && !l.jammed(now, slack) && len(l.flying) < maxMoving && l.limit.open(now, l.limit.rate/4)
 }
 
+// roomBesideBacklog reports whether the link has room for tonight's data, which passes the requests of a backlog at the sender.
+func (l *Link) roomBesideBacklog(now time.Time) bool {
+	return l.old.count > 0 && l.usable(now) && l.load-l.old.load < l.window() && len(l.flying)-l.old.count < maxMoving &&
+		l.limit.open(now, l.limit.rate/4)
+}
+
 func (l *Link) start(now time.Time, seg *Segment, size int) flight {
 	from := reading{now, l.delivered}
 	if len(l.flying) > 0 {
@@ -269,6 +287,9 @@ func (l *Link) start(now time.Time, seg *Segment, size int) flight {
 	l.flying = append(l.flying, seg)
 	l.started = now
 	l.limit.spend(size)
+	if seg.backlog {
+		l.old.count, l.old.load = l.old.count+1, l.old.load+int64(size)
+	}
 	return flight{link: l, reading: reading{now, l.delivered}, from: from, size: size, late: late, full: l.load >= l.window()}
 }
 
@@ -286,8 +307,11 @@ func (l *Link) recall(now time.Time, seg *Segment) {
 func (l *Link) land(seg *Segment, moved int) {
 	l.load -= int64(seg.flight.size)
 	l.flying = slices.DeleteFunc(l.flying, func(other *Segment) bool { return other == seg })
+	if seg.backlog {
+		l.old.count, l.old.load = l.old.count-1, l.old.load-int64(seg.flight.size)
+	}
 	if seg.flight.onCredit {
-		l.credit -= float64(moved - seg.flight.size)
+		l.credit[seg.class] -= float64(moved - seg.flight.size)
 	}
 	l.limit.spend(moved - seg.flight.size)
 }

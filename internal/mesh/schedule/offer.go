@@ -25,7 +25,7 @@ func (s *Scheduler) Offer(now time.Time, backup record.Key, since uint64, w Want
 		t.Since = since
 		s.uncommitted.add(t)
 	}
-	wasHeld := t.stage == queued && s.holder(t) != nil
+	wasHeld := t.stage == queued && s.holdOnNewest(t) != nil
 	t.origin, t.heard = from.Site, now
 	if wasHeld {
 		defer s.steer(now, t.of)

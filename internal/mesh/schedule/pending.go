@@ -46,7 +46,7 @@ func (s *Scheduler) admit(now time.Time, snapshot Snapshot) *Transfer {
 func (s *Scheduler) line(now time.Time, added []*Transfer) {
 	for _, t := range added {
 		t.baseless = t.LacksParent && !slices.ContainsFunc(t.Parents, s.Has)
-		t.missed = s.wasMissed(now, t) || s.holder(t) != nil
+		t.missed = s.wasMissed(now, t)
 	}
 	s.enqueue(now, added...)
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
-// usualPlan is the room on a link that a page of a plan takes.
-const usualPlan = 32 << 10
+// A page of a plan takes usualPlan of a link's room until some have come, and then what those took, but at least leastPlan.
+const usualPlan, leastPlan = 32 << 10, 1 << 10
 
 // Plan asks a holder for the segments in which to fetch the manifest nodes by which Root differs from Base.
 // It waits for a link as a segment does, and so do the segments that it names.
@@ -37,6 +37,7 @@ func (s *Scheduler) askPlan(t *Transfer, p Plan) {
 // Planned takes the place of Fetched and Stored for a page of a plan, and queues what it names.
 func (s *Scheduler) Planned(now time.Time, seg *Segment, moved int, overhead time.Duration, page Page) {
 	defer s.Stored(seg)
+	s.planSize += (moved - s.planSize) / 8
 	seg.flight.full = false // Its few bytes may have taken the sender long.
 	s.Fetched(now, seg, moved, overhead)
 	t := seg.Transfer

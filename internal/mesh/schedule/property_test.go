@@ -193,7 +193,7 @@ func TestAfterAnyHistoryEverySnapshotArrivesAndNothingIsLeft(t *testing.T) {
 			c.memory.offered.used, c.memory.newest.used, c.memory.history.used, int(c.waiting.upTo(history)), len(c.round.next),
 		}
 		for _, l := range c.links {
-			left = append(left, l.live, int(l.load), len(l.flying), int(l.waiting.upTo(history)))
+			left = append(left, l.live, int(l.load), len(l.flying), int(l.waiting.upTo(history)), int(l.waitingBacklog), int(l.old.load), l.old.count)
 		}
 		if slices.ContainsFunc(left, func(n int) bool { return n != 0 }) || !c.Idle() {
 			t.Fatalf("seed %d leaves %v", seed, left)

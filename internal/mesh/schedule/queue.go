@@ -11,9 +11,9 @@ type linkQueue struct {
 	queues [classes]heap[entry]
 	// left are those that it has left to other links, oldest first.
 	left []leftEntry
-	// waiting is their expected bytes, and live their number. Entries beyond that are stale.
-	waiting tally
-	live    int
+	// pool counts them all, and live is their number. Entries beyond that are stale.
+	pool
+	live int
 	// seed gives each link its own order of a transfer's runs. Sites that took them in the
 	// same order would choose the same segment before hearing of each other's choice.
 	seed uint64
@@ -64,13 +64,13 @@ func (q *linkQueue) push(seg *Segment) {
 		run = shuffle(run + q.seed)
 	}
 	q.queues[seg.class].push(entry{seg, seg.version, t.rank(), t.sequence, run})
-	q.waiting[seg.class] += int64(seg.Size)
+	q.count(seg, 1)
 	q.live++
 }
 
 // forget is told of a segment whose entry has become stale.
 func (q *linkQueue) forget(seg *Segment) {
-	q.waiting[seg.class] -= int64(seg.Size)
+	q.count(seg, -1)
 	q.live--
 }
 

@@ -59,7 +59,7 @@ func (r *round) pay(t *Transfer, moved int) {
 // size gives a transfer its place, now that its need is known.
 func (s *Scheduler) size(t *Transfer, need int64) {
 	c := t.class
-	if slices.Contains(t.of.leads, t) {
+	if slices.Contains(t.of.leads, t) && c != late {
 		if t.sized && t.class == thisRound { // Its offers had left something out.
 			s.round.giveBack(t)
 		}

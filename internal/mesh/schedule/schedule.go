@@ -6,7 +6,7 @@
 //
 //   - Of each dataset, each job's newest snapshot is fetched first (job.go), and then its history (dataset.go).
 //     A bucket's seals are fetched in steps instead, oldest first (steps.go).
-//   - Among datasets each gets one turn a round, the smallest need first (round.go).
+//   - Among datasets each gets one turn a round, the smallest need first (round.go). Earlier nights follow tonight (backlog.go).
 //   - A link with room takes the first segment that its site holds, unless another
 //     link would bring that sooner (dispatch.go).
 //
@@ -36,6 +36,7 @@ const (
 	thisRound              // a dataset's newest snapshot
 	nextRound              // the same, of a dataset that has had its turn
 	running                // offered by a backup that has not committed
+	late                   // a dataset's newest snapshot, of a night that the site has missed
 	history                // superseded
 	classes
 )
@@ -49,6 +50,21 @@ func (t *tally) upTo(c class) (sum int64) {
 		sum += n
 	}
 	return sum
+}
+
+// pool counts waiting segments.
+type pool struct {
+	// waiting is their expected bytes, and waitingBacklog the part of those that is a backlog's.
+	waiting        tally
+	waitingBacklog int64
+}
+
+// count adds a segment, or with a sign of -1 takes it away.
+func (p *pool) count(seg *Segment, sign int64) {
+	p.waiting[seg.class] += sign * int64(seg.Size)
+	if seg.backlog {
+		p.waitingBacklog += sign * int64(seg.Size)
+	}
 }
 
 const (
@@ -82,10 +98,10 @@ type Scheduler struct {
 	gaps    [][]*Transfer
 	filling int
 	round   round
-	checks  [checkKinds]checkQueue
+	checks  [Lanes]checkQueue
 	memory  struct{ offered, newest, history, errands budget }
 	night   night
-	origins ordered[string, *origin]
+	holds   ordered[string, *holds]
 	window
 
 	links     []*Link
@@ -93,10 +109,12 @@ type Scheduler struct {
 	announced recent.Map[segment.ID, []Source]
 	// unasked are the segments whose bodies came with their offers, or have been pushed.
 	unasked []*Segment
-	// waiting is the expected bytes of the segments that have not started.
-	waiting tally
+	// pool counts the segments that have not started.
+	pool
 	// yield is that of the first segments of transfers.
 	yield yield
+	// planSize is the bytes that pages of plans have lately taken.
+	planSize int
 	// inbound caps all links together.
 	inbound allowance
 	// unopened is set by LimitUnopened.
@@ -120,7 +138,7 @@ func New(seed uint64) *Scheduler {
 	s.memory.offered, s.memory.newest, s.memory.history = newBudget(offeredNames), newBudget(newestNames), newBudget(historyNames)
 	s.memory.errands = newBudget(math.MaxInt) // They are few, and each has about a page.
 	s.night.byOrigin, s.night.byLink = map[string]int64{}, map[string]int64{}
-	s.Size = Window
+	s.Size, s.planSize = Window, usualPlan
 	s.announced.Limit = maxAnnounced
 	return s
 }

@@ -75,6 +75,8 @@ type Segment struct {
 	tried bool
 	// class is the one in whose tallies it counts while it waits.
 	class class
+	// backlog is what isBacklog said when it was last queued.
+	backlog bool
 	// version invalidates the links' entries: one counts only while it equals this.
 	version int
 	flight  flight
@@ -153,7 +155,8 @@ func (seg *Segment) charge(sign int) {
 // queue has a segment wait at every link that can serve it.
 func (s *Scheduler) queue(seg *Segment) {
 	seg.state, seg.class, seg.arrived = waiting, seg.Transfer.class, false
-	s.waiting[seg.class] += int64(seg.Size)
+	seg.backlog = seg.isBacklog()
+	s.count(seg, 1)
 	seg.Transfer.waiting += int64(seg.Size)
 	for _, from := range seg.sources {
 		if !from.Coming {
@@ -165,7 +168,7 @@ func (s *Scheduler) queue(seg *Segment) {
 // unqueue undoes queue.
 func (s *Scheduler) unqueue(seg *Segment) {
 	seg.version++
-	s.waiting[seg.class] -= int64(seg.Size)
+	s.count(seg, -1)
 	seg.Transfer.waiting -= int64(seg.Size)
 	for _, from := range seg.sources {
 		if !from.Coming {

@@ -179,15 +179,18 @@ func (t *Transfer) rank() int64 {
 	if t.errand != nil || t.admitted {
 		return -1
 	}
-	switch t.class {
-	case thisRound, nextRound:
+	switch {
+	case t.class.leads():
 		each := t.each(t.need)
 		return each + int64(float64(each)*t.jitter/5)
-	case running:
+	case t.class == running:
 		return int64(t.jitter * (1 << 30))
 	}
 	return 0
 }
+
+// leads reports whether the class is one of those of a job's newest snapshots.
+func (c class) leads() bool { return c == thisRound || c == nextRound || c == late }
 
 func (t *Transfer) before(other *Transfer) bool {
 	return cmp.Or(cmp.Compare(t.class, other.class), cmp.Compare(t.rank(), other.rank()), cmp.Compare(t.sequence, other.sequence)) < 0
