@@ -59,7 +59,7 @@ func newDrill(o *options) *cobra.Command {
 	for _, own := range []string{"faults", "sites", "nodes", "disks", "racks"} {
 		cmd.MarkFlagsMutuallyExclusive("profile", own)
 	}
-	cmd.AddCommand(&cobra.Command{
+	cmd.AddCommand(newCatchUp(o), &cobra.Command{
 		Use:   "check HISTORY",
 		Short: "Check a recorded history again",
 		Args:  cobra.ExactArgs(1),

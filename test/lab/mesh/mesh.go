@@ -33,6 +33,9 @@ type Config struct {
 	Racks   int            // over how many racks each site's nodes are dealt; none are named if zero
 	Lossy   bool           // allows Node.Lose, given a Network
 
+	// Addresses, if set, are those of each site's nodes in a mesh that Dir already holds. See Reopen.
+	Addresses [][]string
+
 	// StartTimeout is how long the mesh may take to become healthy; a minute if zero.
 	StartTimeout time.Duration
 
@@ -82,6 +85,9 @@ func Start(ctx context.Context, cfg Config) (*Mesh, error) {
 	return m, nil
 }
 
+// Reopen returns the mesh that an earlier Start has left in Dir, with its nodes stopped.
+func Reopen(cfg Config) (*Mesh, error) { return lay(cfg) }
+
 // lay fills in the defaults and gives every node its name, address and folders.
 func lay(cfg Config) (_ *Mesh, err error) {
 	if cfg.Program, err = FindProgram(cfg.Program); err != nil {
@@ -105,6 +111,9 @@ func lay(cfg Config) (_ *Mesh, err error) {
 		addresses, err := place.FreeAddresses(cfg.Nodes)
 		if err != nil {
 			return nil, err
+		}
+		if cfg.Addresses != nil {
+			addresses = cfg.Addresses[index]
 		}
 		for i, address := range addresses {
 			node := site.NewNode(i+1, address)
