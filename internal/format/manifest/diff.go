@@ -57,12 +57,17 @@ func Diff(ctx context.Context, src chunk.Source, base, target chunk.Name, visit 
 }
 
 func (d *differ) run(ctx context.Context, src chunk.Source, base, target chunk.Name, visit func(Item) error) error {
+	return traverse(ctx, src, d.begin(nil, base, target), visit)
+}
+
+// begin appends the first step of the comparison, unless the trees are the same.
+func (d *differ) begin(steps []step[Item], base, target chunk.Name) []step[Item] {
 	d.entered = map[entered]struct{}{}
 	var old *Entry
 	if !base.IsZero() {
 		old = Root(base)
 	}
-	return traverse(ctx, src, d.entry(nil, nil, old, Root(target), nil, 0), visit)
+	return d.entry(steps, nil, old, Root(target), nil, 0)
 }
 
 type differ struct {
@@ -70,6 +75,8 @@ type differ struct {
 	entered map[entered]struct{}
 	// skims has leaves compared by a leafReader, which only saves time.
 	skims bool
+	// ended, unless nil, is set once no more items are wanted.
+	ended *bool
 }
 
 // entered holds all that a subtree's validity depends on.
@@ -163,6 +170,9 @@ func (d *differ) comparing(was, now []part, depth int16) step[Item] {
 		}
 	}
 	return step[Item]{task: &task[Item]{need: unloaded(now, was), large: countLarge(now, was), prepare: skim, run: func(data [][]byte) ([]step[Item], error) {
+		if d.ended != nil && *d.ended {
+			return nil, nil
+		}
 		var steps []step[Item]
 		if skim(data); skimmed {
 			for _, p := range now {

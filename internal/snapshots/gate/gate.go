@@ -99,27 +99,16 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	if c.Root.IsZero() {
 		return nil, rpc.Errorf(rpc.Invalid, "the snapshot names no tree")
 	}
-	if err := g.catchUp(ctx, c.After); err != nil {
+	if err := g.prepare(ctx, c.After, c.FromHost, c.Base); err != nil {
 		return nil, err
 	}
-	if !g.store.Health.Sound() { // After a restart, waiting for the inventories costs far less than checking and copying a whole tree.
-		g.store.Health.Steady(ctx, g.store.Health.HasSpares)
-		g.repairBase(ctx, c.Base, c.FromHost)
-	}
-	proof := &Proof{Root: c.Root, Base: c.Base}
-	var base catalog.Entry
+	var proof *Proof
 	var shortcut chunk.Name
-	g.group.View(func(r kv.Reader, at consensus.Position) {
-		proof.At = at
-		base, _ = g.rules.Catalog.Snapshots.Lookup(r, c.Base)
-		// Otherwise the base itself may need a pack that is lost, or one failure from it.
-		if base.Listed() && g.store.Health.SoundFor(r, base.Snapshot.Host) {
-			shortcut, proof.Trusted = base.Snapshot.Root, base.Snapshot.Host
-		}
-	})
-	if !c.Base.IsZero() && !base.Listed() {
+	g.group.View(func(r kv.Reader, at consensus.Position) { proof, shortcut = g.beginProof(r, at, c.Base) })
+	if proof == nil {
 		return nil, ErrBaseGone
 	}
+	proof.Root = c.Root
 
 	s := &checker{Check: c, Gate: g, at: proof.At, packs: map[packtable.Number]bool{}}
 	size := lookupBatch
@@ -146,6 +135,34 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	}
 	proof.Packs = slices.Sorted(maps.Keys(s.packs))
 	return proof, nil
+}
+
+// prepare waits for what checks on those bases would do well to see.
+func (g *Gate) prepare(ctx context.Context, after consensus.Position, hostWaits bool, bases ...record.ID) error {
+	if err := g.catchUp(ctx, after); err != nil {
+		return err
+	}
+	if !g.store.Health.Sound() { // After a restart, waiting for the inventories costs far less than checking and copying a whole tree.
+		g.store.Health.Steady(ctx, g.store.Health.HasSpares)
+		for _, base := range bases {
+			g.repairBase(ctx, base, hostWaits)
+		}
+	}
+	return nil
+}
+
+// beginProof returns a proof that has no tree yet, or nil if its base is gone. The subtrees of shortcut, unless that is zero, need no look.
+func (g *Gate) beginProof(r kv.Reader, at consensus.Position, baseID record.ID) (proof *Proof, shortcut chunk.Name) {
+	base, _ := g.rules.Catalog.Snapshots.Lookup(r, baseID)
+	if !baseID.IsZero() && !base.Listed() {
+		return nil, shortcut
+	}
+	proof = &Proof{Base: baseID, At: at}
+	// Otherwise the base itself may need a pack that is lost, or one failure from it.
+	if base.Listed() && g.store.Health.SoundFor(r, base.Snapshot.Host) {
+		shortcut, proof.Trusted = base.Snapshot.Root, base.Snapshot.Host
+	}
+	return proof, shortcut
 }
 
 func (g *Gate) catchUp(ctx context.Context, after consensus.Position) error {
@@ -224,40 +241,52 @@ func (c *checker) inReach(ctx context.Context, names []chunk.Name, places []int)
 	return kept, keptPlaces, err
 }
 
-// flush looks the batch up. Nodes are looked up too: one that could be read may have come from a cache.
+// flush looks the batch up.
 func (c *checker) flush(ctx context.Context) error {
 	batch := c.batch
 	c.batch = c.batch[:0]
-	names, places, err := c.admitted(ctx, len(batch), func(i int) chunk.Name { return batch[i].Name })
+	homes, err := c.homes(ctx, batch)
 	if err != nil {
 		return err
 	}
+	for i, item := range batch {
+		held := homes[i] != 0
+		if c.incomplete = c.incomplete || !held; held {
+			c.packs[homes[i]] = true
+		}
+		if err := c.Found(item, held); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// homes returns for each item a pack in which it is Durable, or zero. Nodes are looked up too: one that could be read may have come from a cache.
+func (c *checker) homes(ctx context.Context, batch []manifest.Item) ([]packtable.Number, error) {
+	names, places, err := c.admitted(ctx, len(batch), func(i int) chunk.Name { return batch[i].Name })
+	if err != nil {
+		return nil, err
+	}
 	presence, err := c.have(ctx, names, c.at)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for i, p := range presence {
 		switch item := batch[places[i]]; {
 		case p.State == store.Absent || item.Absent:
 			presence[i] = store.Presence{}
 		case !item.Node && uint64(p.Size) != item.Size:
-			return rpc.Errorf(rpc.Invalid, "the manifest gives chunk %s %d bytes, and it has %d", item.Name, item.Size, p.Size)
+			return nil, rpc.Errorf(rpc.Invalid, "the manifest gives chunk %s %d bytes, and it has %d", item.Name, item.Size, p.Size)
 		}
 	}
 	if err := c.strengthen(ctx, names, presence); err != nil {
-		return err
+		return nil, err
 	}
-	held := make([]bool, len(batch))
+	homes := make([]packtable.Number, len(batch))
 	for i, p := range presence {
 		if p.State == store.Durable {
-			held[places[i]], c.packs[p.Pack] = true, true
+			homes[places[i]] = p.Pack
 		}
 	}
-	for i, item := range batch {
-		c.incomplete = c.incomplete || !held[i]
-		if err := c.Found(item, held[i]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return homes, nil
 }

@@ -41,7 +41,9 @@ func (*spareLostError) Error() string { return "data that was not checked for ro
 // Proof says that a tree was whole, and what that finding relied on.
 type Proof struct {
 	Root chunk.Name
-	Base record.ID
+	// Earlier are the trees before Root in its chain, which were whole too.
+	Earlier []chunk.Name `cbor:",omitzero"`
+	Base    record.ID
 	// At is a position of the site's log at which all of it held.
 	At consensus.Position
 	// Packs hold the chunks that were looked up.
