@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
@@ -130,6 +131,9 @@ func testALongLineOfOneDatasetIsFetchedSeveralAtATime(t *testing.T) {
 	var open atomic.Int64
 	var overlapped atomic.Bool
 	a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		if replicate.OfBatch(call) {
+			return rpc.Errorf(rpc.NotFound, "these are too large for a batch")
+		}
 		if call.Path == planPath && !overlapped.Load() {
 			if open.Add(1) > 1 {
 				overlapped.Store(true)

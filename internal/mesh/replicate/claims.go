@@ -37,6 +37,8 @@ type attempt struct {
 	onStalledLink bool
 	// backlog says that it is none of tonight's data.
 	backlog bool
+	// ofBatch says that it is a batch's. Only other batches wait for those.
+	ofBatch bool
 	// staged is since when it has been in an open pack. demanded says that a check waits for it.
 	staged   time.Time
 	demanded bool
@@ -68,15 +70,15 @@ func (c *claims) idle() bool { return len(c.byTransfer) == 0 }
 
 // claim gives the attempt those of the names that no other has. It marks the rest, unless there are none.
 func (c *claims) claim(a *attempt, t *schedule.Transfer, names []chunk.Name) (taken []bool) {
-	a.names = names
+	a.names, a.ofBatch = names, t.Batch != nil
 	c.rely(t, a)
 	for i, name := range names {
-		switch other := c.byName[name]; other {
-		case nil:
+		switch other := c.byName[name]; {
+		case other == nil || other.ofBatch && !a.ofBatch:
 			if !a.onStalledLink {
 				c.byName[name] = a
 			}
-		case a:
+		case other == a:
 		default:
 			if taken == nil {
 				taken = make([]bool, len(names))

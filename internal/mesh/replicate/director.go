@@ -147,6 +147,7 @@ func (d *director) dispatch() (idle bool) {
 	limit := unpackingPerNode * len(d.Group.Current())
 	coming := map[string][]segment.ID{} // by origin
 	d.mu.Lock()
+	d.startBatches()
 	for t := d.queue.NextCheck(); t != nil; t = d.queue.NextCheck() {
 		d.startCheck(t)
 	}

@@ -67,6 +67,28 @@ func (r *Replicator) Export(ctx context.Context, id record.ID, name chunk.Name) 
 	return err
 }
 
+// PlanChains answers as if another site had asked for the manifests of snapshots, each in a chain of its own. It returns the nodes that the plan names.
+func (r *Replicator) PlanChains(ctx context.Context, ids ...record.ID) (nodes []chunk.Name, _ error) {
+	var chains []schedule.Chain
+	for _, id := range ids {
+		chains = append(chains, schedule.Chain{Snapshots: []record.ID{id}})
+	}
+	page, err := r.servePlan(ctx, &planRequest{Chains: &chains})
+	if err != nil {
+		return nil, err
+	}
+	for _, w := range page.Wants {
+		nodes = append(nodes, w.Segment.Names...)
+	}
+	return nodes, nil
+}
+
+// ExportOfBatch is Export for a batch of that snapshot and others.
+func (r *Replicator) ExportOfBatch(ctx context.Context, id record.ID, others []record.ID, name chunk.Name) error {
+	_, err := r.export(ctx, &segmentRequest{Snapshot: &id, Others: others, Segment: &segment.Segment{Names: []chunk.Name{name}}})
+	return err
+}
+
 // Ahead returns the pending snapshots that a new leader would let go before history.
 func (r *Replicator) Ahead() (ids []record.ID) {
 	for _, s := range r.allPending() {
@@ -109,6 +131,17 @@ func Asked(call rpc.Request) (what string, ok bool) {
 		return fmt.Sprint(req.ID, req.Segment), true
 	}
 	return "", false
+}
+
+// OfBatch reports whether a call from another site asks for the plan or a segment of a batch.
+func OfBatch(call rpc.Request) bool {
+	switch req := call.Body.(type) {
+	case *planRequest:
+		return req.Chains != nil
+	case *segmentRequest:
+		return req.Others != nil
+	}
+	return false
 }
 
 // Brought reports whether a call within a site, which has succeeded, has brought a plan or a segment over a link.

@@ -22,15 +22,19 @@ type remainsRequest struct {
 	Have  record.Vector `cbor:"2,keyasint"`
 }
 
-// mayServe refuses the chunks of a snapshot to a site outside its host's fence.
-func (r *Replicator) mayServe(ctx context.Context, id record.ID) (err error) {
+// mayServe refuses the chunks of snapshots to a site outside the fence of one's host.
+func (r *Replicator) mayServe(ctx context.Context, ids ...record.ID) (err error) {
 	site := rpc.Caller(ctx).Site
 	r.Group.Look(func(state kv.Reader) {
 		if !members.OutsideSomeFence(state, site) {
 			return
 		}
-		if e, known := r.Catalog.Snapshots.Lookup(state, id); !known || !r.Catalog.Mesh.Placement(state).Of(e.Snapshot.Host).Allows(site) {
-			err = rpc.Errorf(rpc.Elsewhere, "site %s does not know snapshot %s to be one that site %s may have", r.site, id.Short(), site)
+		placement := r.Catalog.Mesh.Placement(state)
+		for _, id := range ids {
+			if e, known := r.Catalog.Snapshots.Lookup(state, id); !known || !placement.Of(e.Snapshot.Host).Allows(site) {
+				err = rpc.Errorf(rpc.Elsewhere, "site %s does not know snapshot %s to be one that site %s may have", r.site, id.Short(), site)
+				return
+			}
 		}
 	})
 	return err

@@ -1,6 +1,7 @@
 package replicate_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -33,9 +34,14 @@ func TestASiteOutsideAFenceIsServedNothingOfItsHost(t *testing.T) {
 			refused bool
 		}{{outside, secret, nil, true}, {outside, secret, before, true}, {outside, open, after, false}, {inside, secret, nil, false}} {
 			ctx := rpc.WithCaller(t.Context(), trust.Identity{Role: trust.Node, Site: c.site})
+			nodes, err := node.Replicator.PlanChains(ctx, c.of.ID, open.ID)
+			if err != nil || slices.Contains(nodes, c.of.Root) == c.refused || !slices.Contains(nodes, open.Root) {
+				t.Errorf("%s asks for a batch's plan with %s, and gets %d nodes: %v", c.site, c.of.Host, len(nodes), err)
+			}
 			for call, err := range map[string]error{
 				"a plan":          node.Replicator.ServePlan(ctx, c.of.ID, c.of.Root),
 				"a segment":       node.Replicator.Export(ctx, c.of.ID, c.of.Root),
+				"a batch's":       node.Replicator.ExportOfBatch(ctx, open.ID, []record.ID{open.ID, c.of.ID}, c.of.Root),
 				"a chunk by name": node.Replicator.Remains(ctx, c.of.Root, c.have),
 			} {
 				if (err != nil) != c.refused || err != nil && rpc.CodeOf(err) != rpc.Elsewhere {

@@ -50,7 +50,7 @@ func (r *Replicator) ask(ctx context.Context, o *fetchOrder, s segment.Segment, 
 	request := func(id *segment.ID, whole *segment.Segment) (reply *segmentReply, err error) {
 		req := about
 		req.ID, req.Segment = id, whole
-		req.Effort, req.Node, req.Old, req.Snapshot = o.Effort, o.From.Node, o.Old, o.Snapshot
+		req.Effort, req.Node, req.Old, req.Snapshot, req.Others = o.Effort, o.From.Node, o.Old, o.Snapshot, o.Others
 		if o.Awaits && len(s.Spans) > 0 {
 			req.Awaits = &waiter{ID: o.Segment.ID()}
 		}
@@ -105,7 +105,7 @@ func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmen
 // the segment. If none did, its ID picks one, so that all sites share one encoding.
 func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *segmentReply, err error) {
 	if req.Snapshot != nil { // Otherwise the segment is of an offer, which only keepers get.
-		if err := r.mayServe(ctx, *req.Snapshot); err != nil {
+		if err := r.mayServe(ctx, append(req.Others, *req.Snapshot)...); err != nil {
 			return nil, err
 		}
 	}
@@ -125,7 +125,7 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 	if here || err != nil && rpc.CodeOf(err) != rpc.NotFound && ctx.Err() == nil {
 		reply, err = r.serveSegment(ctx, req)
 	}
-	if rpc.CodeOf(err) == rpc.NotFound && req.Snapshot != nil {
+	if rpc.CodeOf(err) == rpc.NotFound && req.Snapshot != nil && req.Others == nil { // A batch's snapshots will each be asked for alone.
 		r.reportMiss(ctx, *req.Snapshot)
 	}
 	if err != nil {

@@ -30,6 +30,9 @@ func (d *director) startPlan(f schedule.Fetch) {
 		Request: planRequest{Snapshot: t.ID, Root: plan.Root, Base: plan.Base, From: plan.From, Skip: plan.Skip, Old: f.Backlog},
 		From:    source{Site: f.From.Site, Turn: f.Failures + t.Failures},
 	}
+	if plan.Chains != nil {
+		order.Request = planRequest{Chains: &plan.Chains}
+	}
 	// The holder may need long to find where the page starts.
 	order.Patience = f.Patience + schedule.StallTime(order.From.Turn)
 	if order.From.Turn > 0 {
@@ -47,7 +50,7 @@ func (d *director) startPlan(f schedule.Fetch) {
 		}
 		delete(d.fetches, f.Segment)
 		if err != nil {
-			if ctx.Err() == nil {
+			if ctx.Err() == nil && plan.Chains == nil { // A batch's snapshots will each be tried alone.
 				d.failures.add(order.Request.Snapshot, err)
 			}
 			d.queue.Retry(time.Now(), f.Segment)

@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/format/zstandard"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -144,6 +145,8 @@ type segmentRequest struct {
 	Held *heldBases `cbor:"12,keyasint,omitzero"`
 	// Site is the one that asks. The node that the request reaches fills it in.
 	Site string `cbor:"11,keyasint,omitzero"`
+	// Others are further snapshots of which the segment may have chunks, one of each host. Only format 7 has them.
+	Others []record.ID `cbor:"14,keyasint,omitzero"`
 	// pushed says that the sending site has made the request itself.
 	pushed bool
 }
@@ -194,6 +197,8 @@ type planRequest struct {
 	From     chunk.Name `cbor:"5,keyasint"`
 	// Old marks a backlog, which should make way for other work.
 	Old bool `cbor:"6,keyasint,omitzero"`
+	// Chains, unless nil, take the place of the snapshot and its trees. Only format 7 has them.
+	Chains *[]schedule.Chain `cbor:"9,keyasint,omitzero"`
 }
 
 // planReply names the segments in which to ask for those nodes.
@@ -243,8 +248,9 @@ type fetchOrder struct {
 	Plain  bool
 	Effort segment.Effort
 	Old    bool
-	// Snapshot is that of the segmentRequest.
+	// Snapshot and Others are those of the segmentRequest.
 	Snapshot *record.ID
+	Others   []record.ID `cbor:",omitzero"`
 	// After is the position as of which the site's own chunks count.
 	After    consensus.Position
 	Patience time.Duration
@@ -324,6 +330,8 @@ type settleOrder struct {
 	// Candidates are roots of other datasets, of which one may stand in for Beside.
 	Candidates []chunk.Name
 	After      consensus.Position
+	// Chains, unless nil, are a batch's, and take the place of the diff. Only format 7 has them.
+	Chains []gate.Chain `cbor:",omitzero"`
 }
 
 // settleResult says that the snapshot is whole, or what it needs next.
@@ -334,6 +342,8 @@ type settleResult struct {
 	Wants  []want
 	// Next is the Skip of the following page of wants, or zero after the last.
 	Next int
+	// Chains has one for each of the order's. The Wants are then those of them all.
+	Chains []chainResult `cbor:",omitzero"`
 }
 
 type want struct {

@@ -45,6 +45,9 @@ type planner struct {
 
 // servePlan sends a page of the manifest nodes by which two trees differ, cut into segments of deltas against those they replace.
 func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planReply, error) {
+	if req.Chains != nil {
+		return r.planChains(ctx, *req.Chains)
+	}
 	// A state that lists the snapshot has its packs, and every placement rule that came before it.
 	if !r.Group.KeepsUp() || !r.entryOf(req.Snapshot).Listed() && r.Group.CatchUp(ctx) != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "the node has not caught up with site %s", r.site)
@@ -68,7 +71,7 @@ func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planRepl
 		return p.page, err
 	})
 	if err == nil && req.Skip == 0 && next == 0 && len(reply.Wants) == 1 {
-		reply.Body, err = r.smallBody(ctx, reply.Wants[0])
+		reply.Body, err = r.smallBody(ctx, reply.Wants[0], maxPlanBody)
 	}
 	if errors.Is(err, errNotInDiff) {
 		return nil, rpc.Errorf(rpc.NotFound, "%w", err)
@@ -159,10 +162,10 @@ func (p *planner) flush(ctx context.Context, endsPage bool) error {
 	return nil
 }
 
-// smallBody returns the body of a segment of manifest nodes, unless that has more than maxPlanBody bytes.
-func (r *Replicator) smallBody(ctx context.Context, w want) ([]byte, error) {
+// smallBody returns the body of a segment of manifest nodes, unless that has more than so many bytes.
+func (r *Replicator) smallBody(ctx context.Context, w want, most int) ([]byte, error) {
 	const bestCompression = 8
-	if len(w.Segment.Bases) == 0 && w.Size > bestCompression*maxPlanBody {
+	if len(w.Segment.Bases) == 0 && w.Size > bestCompression*most {
 		return nil, nil
 	}
 	nodes, err := r.readNodes(ctx, w.Segment.Names)
@@ -170,7 +173,7 @@ func (r *Replicator) smallBody(ctx context.Context, w want) ([]byte, error) {
 		return nil, err
 	}
 	b, err := r.encode(ctx, w.Segment, block.Build(nodes), archive.Opened{}, segment.Quick, false)
-	if err != nil || len(b.data) > maxPlanBody {
+	if err != nil || len(b.data) > most {
 		return nil, err
 	}
 	return b.data, nil

@@ -13,6 +13,8 @@
 //   - The director, on the leader, which does what the scheduler decides through the receivers:
 //     director.go, follow.go, check.go, manifests.go, segments.go and claims.go. A new leader recomputes its state.
 //
+// Small snapshots of a backlog take each of those steps together: batch.go, chains.go and plans.go.
+//
 // Each link's bytes pass through one node at each end (forward.go).
 package replicate
 

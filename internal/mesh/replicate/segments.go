@@ -42,7 +42,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 	if f.Inline {
 		order.Body = f.Body
 	} else if f.From.Node == "" && !f.Offered {
-		order.Snapshot = new(t.ID)
+		order.Snapshot, order.Others = new(t.ID), oneOfEachHost(t.Batch)
 	}
 	d.noteWork(time.Now()) // The work may have come since the last tick.
 	if !f.Unopened {

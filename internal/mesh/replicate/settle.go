@@ -16,6 +16,9 @@ var errNeedsPlan = errors.New("a node of the manifest is missing")
 
 // settle proves that the site holds all of a snapshot, or else says what it lacks, a page at a time.
 func (r *Replicator) settle(ctx context.Context, o *settleOrder) (*settleResult, error) {
+	if o.Chains != nil {
+		return r.settleChains(ctx, o)
+	}
 	key := o.diff
 	key.Skip = 0
 	result, next, err := r.diffs.page(ctx, key, o.Skip, func(ctx context.Context, emit func(*settleResult, int) error) (*settleResult, error) {

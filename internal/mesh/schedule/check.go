@@ -108,6 +108,9 @@ func (s *Scheduler) advance(t *Transfer) {
 		close(t.errand)
 		return
 	}
+	if s.leftToBatch(t) {
+		return
+	}
 	if q := &s.checks[t.Lane()]; t.check != q {
 		t.check = q
 		q.push(t)

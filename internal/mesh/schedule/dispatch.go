@@ -141,7 +141,7 @@ func (s *Scheduler) nextUnasked(now time.Time, allowed func(*Segment) bool) (Fet
 func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	t, size, from := seg.Transfer, s.likely(seg), seg.source(l)
 	onCredit := l.account(seg.class, size)
-	if seg.Plan == nil && seg.class.leads() {
+	if seg.Plan == nil && t.of != nil && seg.class.leads() {
 		t.of.spent += int64(seg.Size)
 	}
 	for i := range seg.sources {
@@ -181,9 +181,9 @@ func (l *Link) account(c class, size int) (onCredit bool) {
 // known until it is made, and may be a hundredth of what was expected or four times it.
 func (s *Scheduler) likely(seg *Segment) int {
 	switch y := &seg.Transfer.yield; {
-	case seg.Plan != nil:
+	case seg.Plan != nil && seg.Plan.Chains == nil:
 		return min(max(s.planSize, leastPlan), seg.Size)
-	case seg.Exact:
+	case seg.Plan != nil || seg.Exact:
 		return seg.Size
 	case y.known():
 		return y.of(seg.Size)

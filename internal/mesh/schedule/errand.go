@@ -9,11 +9,16 @@ import (
 // Errand fetches a manifest that collection needs, whether or not its snapshot is wanted. It goes first
 // in history's share of the links. done is closed when each segment has arrived or been given up. EndErrand must follow.
 func (s *Scheduler) Errand(id record.ID, holders []string, p Plan) (t *Transfer, done <-chan struct{}) {
-	s.sequence++
-	t = &Transfer{Snapshot: Snapshot{ID: id}, stage: active, class: history, sequence: s.sequence, holders: holders, errand: make(chan struct{})}
-	s.errands[t] = struct{}{}
+	t = s.newErrand(id, holders)
 	s.askPlan(t, p)
 	return t, t.errand
+}
+
+func (s *Scheduler) newErrand(id record.ID, holders []string) *Transfer {
+	s.sequence++
+	t := &Transfer{Snapshot: Snapshot{ID: id}, stage: active, class: history, sequence: s.sequence, holders: holders, errand: make(chan struct{})}
+	s.errands[t] = struct{}{}
+	return t
 }
 
 // EndErrand gives up what is left of one, but for the segments that are under way.
@@ -23,7 +28,7 @@ func (s *Scheduler) EndErrand(t *Transfer) {
 }
 
 // IsErrand reports whether Errand made the transfer.
-func (t *Transfer) IsErrand() bool { return t.errand != nil }
+func (t *Transfer) IsErrand() bool { return t.errand != nil && t.Batch == nil }
 
 // NextAdmitted is NextFetch for a site that has no room for copies.
 func (s *Scheduler) NextAdmitted(now time.Time) (Fetch, bool) {

@@ -133,7 +133,7 @@ func (s *Scheduler) startNewest(now time.Time, j *job) {
 		j.newestSince = now
 	}
 	for _, lead := range slices.Clone(j.leads) {
-		if !lead.sizing() && (!lead.sized || j.hardlyBegun(lead.need) || next.Bytes < lead.waiting) {
+		if !lead.sizing() && lead.batch == nil && (!lead.sized || j.hardlyBegun(lead.need) || next.Bytes < lead.waiting) {
 			s.makeWay(lead)
 		} else if lead.class == late && !s.isLate(next) {
 			s.lift(lead)
@@ -147,7 +147,7 @@ func (s *Scheduler) startNewest(now time.Time, j *job) {
 	switch {
 	case len(j.leads) > 1:
 		return
-	case len(j.leads) > 0 && s.hasOwnLink(next, j.leads[0]):
+	case len(j.leads) > 0 && (j.leads[0].batch != nil || s.hasOwnLink(next, j.leads[0])):
 		start = now
 	case len(j.leads) > 0 && (j.leads[0].waiting > 0 || j.leads[0].asleep):
 		start = now.Add(stallTime)

@@ -92,7 +92,7 @@ func (n *night) offered(now time.Time, t *Transfer, bytes int64) {
 
 func (n *night) fetched(seg *Segment, moved int) {
 	t := seg.Transfer
-	if seg.arrived = true; t.errand != nil {
+	if seg.arrived = true; t.IsErrand() {
 		return
 	}
 	bytes, expected, novel := int64(max(moved, len(seg.Body))), float64(seg.Size), n.seen.add(seg)

@@ -67,7 +67,7 @@ func (s *Scheduler) AwaitsCommit(backup record.Key) *Transfer {
 func (s *Scheduler) Receiving(now time.Time, limit uint64) (since uint64, receiving bool) {
 	since = limit
 	for t := range s.busy.keys() {
-		if receiving = t.errand == nil; receiving {
+		if receiving = !t.IsErrand(); receiving {
 			break
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 // A page of a plan takes usualPlan of a link's room until some have come, and then what those took, but at least leastPlan.
@@ -17,6 +18,14 @@ type Plan struct {
 	// From is the first node that is wanted. Skip is zero unless the holder has said so.
 	From chunk.Name
 	Skip int
+	// Chains, unless nil, take the place of the rest. Their plan has one page.
+	Chains []Chain
+}
+
+// Chain is snapshots whose manifests are each wanted as a difference from the one before, and the first from the tree Base.
+type Chain struct {
+	Base      chunk.Name  `cbor:"1,keyasint"`
+	Snapshots []record.ID `cbor:"2,keyasint"`
 }
 
 // Page is the answer to a Plan.
@@ -31,13 +40,19 @@ type Page struct {
 // askPlan queues a page behind all of the transfer's segments.
 func (s *Scheduler) askPlan(t *Transfer, p Plan) {
 	t.page++
-	s.add(t, Want{ID: chunk.Sum(slices.Concat(p.Root[:], p.Base[:], p.From[:])), Size: usualPlan, Plan: &p}, s.budgetOf(t))
+	name, size := slices.Concat(p.Root[:], p.Base[:], p.From[:]), usualPlan
+	for _, c := range p.Chains {
+		name, size = append(name, c.Snapshots[0][:]...), size+plannedEach*len(c.Snapshots)
+	}
+	s.add(t, Want{ID: chunk.Sum(name), Size: size, Plan: &p}, s.budgetOf(t))
 }
 
 // Planned takes the place of Fetched and Stored for a page of a plan, and queues what it names.
 func (s *Scheduler) Planned(now time.Time, seg *Segment, moved int, overhead time.Duration, page Page) {
 	defer s.Stored(seg)
-	s.planSize += (moved - s.planSize) / 8
+	if seg.Plan.Chains == nil {
+		s.planSize += (moved - s.planSize) / 8
+	}
 	seg.flight.full = false // Its few bytes may have taken the sender long.
 	s.Fetched(now, seg, moved, overhead)
 	t := seg.Transfer

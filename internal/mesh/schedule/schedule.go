@@ -12,6 +12,7 @@
 //
 // A site that is far behind in the catalog's records first reads those (hold.go).
 // Only a window of history is held in memory (window.go).
+// Small snapshots of a backlog are fetched in batches (batch.go).
 // A manifest travels in the same way, in segments that its plan names (plan.go).
 //
 // The caller reports the offers of running backups (offer.go) and the snapshots that the
@@ -103,6 +104,9 @@ type Scheduler struct {
 	night   night
 	holds   ordered[string, *holds]
 	window
+
+	batches     [classes]batchLane
+	mostBatches int
 
 	links     []*Link
 	segments  map[segment.ID][]*Segment

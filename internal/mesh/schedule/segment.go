@@ -306,6 +306,11 @@ func (s *Scheduler) Retry(now time.Time, seg *Segment) {
 		t.planFailed = true
 		defer s.steer(now, t.of) // A newer snapshot need wait for it no longer.
 	}
+	if t.Batch != nil && seg.Failures >= batchFailures {
+		t.Failures++
+		s.remove(seg)
+		return
+	}
 	if seg.Failures >= maxFailures || t.asleep || t.stage != active && t.stage != offered {
 		s.remove(seg)
 		return

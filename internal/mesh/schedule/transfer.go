@@ -68,6 +68,8 @@ type Transfer struct {
 	Resume Resume
 	// Early says that its check should not wait for chunks that are on their way.
 	Early bool
+	// Batch is nil unless BatchErrand made it.
+	Batch *Batch
 
 	of       *job
 	stage    stage
@@ -114,8 +116,11 @@ type Transfer struct {
 	planFailed bool
 	// page counts the checks and the pages of plans that have asked for segments, and dataPages only the checks.
 	page, dataPages int
-	// errand is nil unless Errand made it.
+	// errand is nil unless Errand or BatchErrand made it.
 	errand chan struct{}
+	// batch, unless nil, stands in for its first check. alone says that it joins none.
+	batch *Batch
+	alone bool
 	// admitted says that it goes on while the site has no room for copies.
 	admitted bool
 	// passes counts the checks in a row that have started over and found chunks missing.
@@ -176,7 +181,7 @@ func (t *Transfer) each(need int64) int64 {
 // rank orders the transfers of a class. Each site blurs it differently, or all would ask
 // a slow origin for the same small snapshot at once, and have nothing to trade.
 func (t *Transfer) rank() int64 {
-	if t.errand != nil || t.admitted {
+	if t.IsErrand() || t.admitted {
 		return -1
 	}
 	switch {

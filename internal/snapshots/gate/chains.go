@@ -26,14 +26,19 @@ type Chain struct {
 	// Base is a listed snapshot that the first resembles, or zero.
 	Base  record.ID
 	Trees []chunk.Name
+	// Next, unless zero, is compared after the last. No proof covers it.
+	Next chunk.Name
 }
+
+// Difference is the chunks and nodes by which a tree differs from the one before.
+type Difference struct{ Held, Missing []manifest.Item }
 
 // Finding is what a check has found of a chain. It says nothing of the trees after those that it describes.
 type Finding struct {
 	// Proof, unless nil, covers the first trees.
 	Proof *Proof
-	// Lacking has, for each of the trees that follow, what is missing of its difference from the one before.
-	Lacking [][]manifest.Item
+	// Lacking describes the trees that follow.
+	Lacking []Difference
 	// NoManifest says that the site lacks a node of the tree after those.
 	NoManifest bool
 }
@@ -60,7 +65,7 @@ func (g *Gate) CheckChains(ctx context.Context, chains []Chain, after consensus.
 		c.at = at
 		for i, chain := range chains {
 			if proofs[i], diffs[i].Base = g.beginProof(r, at, chain.Base); proofs[i] != nil && !slices.Contains(chain.Trees, chunk.Name{}) {
-				diffs[i].Trees = chain.Trees
+				diffs[i].Trees = slices.DeleteFunc(append(slices.Clip(chain.Trees), chain.Next), chunk.Name.IsZero)
 			}
 		}
 	})
@@ -72,7 +77,7 @@ func (g *Gate) CheckChains(ctx context.Context, chains []Chain, after consensus.
 	err := manifest.DiffChains(ctx, c, diffs, manifest.ChainVisitor{
 		Item: func(chain int, item manifest.Item) error {
 			if item.Absent || len(items)-compared == treeItems {
-				findings[chain].NoManifest, items = item.Absent, items[:compared]
+				findings[chain].NoManifest, items = item.Absent && len(counts[chain]) < len(chains[chain].Trees), items[:compared]
 				return manifest.ErrEndChain
 			}
 			items = append(items, item)
@@ -95,7 +100,11 @@ func (g *Gate) CheckChains(ctx context.Context, chains []Chain, after consensus.
 	}
 	for i := range findings {
 		for tree, count := range counts[i] {
-			findings[i].add(proofs[i], chains[i].Trees[tree], items[:count], homes[:count])
+			if f := &findings[i]; len(f.Lacking) > 0 || slices.Contains(homes[:count], 0) {
+				f.Lacking = append(f.Lacking, differenceOf(items[:count], homes))
+			} else if tree < len(chains[i].Trees) {
+				f.Proof = proofs[i].extend(chains[i].Trees[tree], homes[:count])
+			}
 			items, homes = items[count:], homes[count:]
 		}
 		if p := findings[i].Proof; p != nil {
@@ -106,20 +115,22 @@ func (g *Gate) CheckChains(ctx context.Context, chains []Chain, after consensus.
 	return findings, nil
 }
 
-// add takes the chain's next tree, with the items of its difference and the packs that hold them.
-func (f *Finding) add(proof *Proof, tree chunk.Name, items []manifest.Item, homes []packtable.Number) {
-	var missing []manifest.Item
+// extend has the proof cover its chain's next tree, whose difference is in those packs.
+func (p *Proof) extend(tree chunk.Name, packs []packtable.Number) *Proof {
+	if !p.Root.IsZero() {
+		p.Earlier = append(p.Earlier, p.Root)
+	}
+	p.Root, p.Packs = tree, append(p.Packs, packs...)
+	return p
+}
+
+func differenceOf(items []manifest.Item, homes []packtable.Number) (d Difference) {
 	for i, item := range items {
 		if homes[i] == 0 {
-			missing = append(missing, item)
+			d.Missing = append(d.Missing, item)
+		} else {
+			d.Held = append(d.Held, item)
 		}
 	}
-	if len(missing) > 0 || len(f.Lacking) > 0 {
-		f.Lacking = append(f.Lacking, missing)
-		return
-	}
-	if f.Proof != nil {
-		proof.Earlier = append(proof.Earlier, proof.Root)
-	}
-	proof.Root, proof.Packs, f.Proof = tree, append(proof.Packs, homes...), proof
+	return d
 }

@@ -1,0 +1,247 @@
+package replicate_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
+	"github.com/meshvault/meshvault/internal/wait"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+// startBatching returns two sites that fetch in batches.
+func startBatching(t *testing.T) (m *gossiptest.Mesh, a, b *meshtest.Site) {
+	m, sites := start(t, 2)
+	sites[1].Eventually("format 7", func() (on bool) {
+		sites[1].View(func(r kv.Reader) { on = formats.BetweenSites(r) >= 7 })
+		return on
+	})
+	return m, sites[0], sites[1]
+}
+
+// saveLine saves snapshots of a host, each with a small chunk that no other has.
+func saveLine(s *meshtest.Site, host string, count int) (line []*meshtest.Snapshot) {
+	for i := range count {
+		line = append(line, s.Save(ofHost(host, manifesttest.File("shared", fmt.Sprint(host, " ", i)))))
+	}
+	return line
+}
+
+func ownChunk(host string, i int) chunk.Name { return chunk.Sum(fmt.Append(nil, host, " ", i)) }
+
+// countRequests counts those for plans and segments that a site gets.
+func countRequests(s *meshtest.Site) *atomic.Int64 {
+	requests := new(atomic.Int64)
+	s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		if _, asked := replicate.Asked(call); asked {
+			requests.Add(1)
+		}
+		return handle()
+	})
+	return requests
+}
+
+func TestALongHistoryCostsFewRequestsPacksAndEntries(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, a, b := startBatching(t)
+		m.Cut(a.Site, b.Site)
+		line, requests := saveLine(a, "h", 300), countRequests(a)
+		before := b.Leader().Group.Applied()
+		m.Heal()
+		for _, snap := range line {
+			b.AwaitListed(snap, 1)
+		}
+		packs, entries := b.Lead().Store.Table.Summary().Packs, b.Leader().Group.Applied()-before
+		if requests.Load() > 60 || packs > 60 || entries > 200 {
+			t.Errorf("300 snapshots took %d requests, %d packs and %d entries", requests.Load(), packs, entries)
+		}
+		b.Restore(line...)
+	})
+}
+
+func TestManySmallDatasetsShareTheirRequests(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, a, b := startBatching(t)
+		m.Cut(a.Site, b.Site)
+		var all []*meshtest.Snapshot
+		for host := range 80 {
+			all = append(all, saveLine(a, fmt.Sprint("host", host), 3)...)
+		}
+		requests := countRequests(a)
+		m.Heal()
+		arrives(b, all...)
+		if requests.Load() > 80 {
+			t.Errorf("240 snapshots of 80 hosts took %d requests", requests.Load())
+		}
+	})
+}
+
+// As when each is fetched alone, the newest has all that was written, and the oldest all that was overwritten.
+func TestABatchIsFetchedAgainstBothNeighbours(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const nights, chunks, edit = 8, 16, 2000
+		m, a, b := startBatching(t)
+		file := noise(0, chunks)
+		arrives(b, a.Save(ofHost("h", file)))
+		m.Cut(a.Site, b.Site)
+		before := received(t, b)
+		var missed []*meshtest.Snapshot
+		for night := range nights {
+			next, at := manifesttest.File(), 100+night*2*edit
+			for i, c := range storetest.Chunks(uint64(night+1), chunks, edit) {
+				old := file.Parts[i].(string)
+				next.Parts = append(next.Parts, old[:at]+string(c.Data)+old[at+edit:])
+			}
+			file, missed = next, append(missed, a.Save(ofHost("h", next)))
+		}
+		var batched atomic.Bool
+		a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+			batched.CompareAndSwap(false, call.Path == segmentPath && replicate.OfBatch(call))
+			return handle()
+		})
+		m.Heal()
+		arrives(b, missed...)
+		if moved, written := received(t, b)-before, int64(nights*chunks*edit); moved > written*108/100 || !batched.Load() {
+			t.Errorf("%d bytes crossed the link, and %d were written. In a batch: %t", moved, written, batched.Load())
+		}
+	})
+}
+
+func TestASnapshotThatItsHolderCannotServeHoldsUpNoOtherOfItsBatch(t *testing.T) {
+	for _, lacking := range []string{"chunk", "manifest"} {
+		virtual.Run(t, lacking, func(t *testing.T) {
+			m, a, b := startBatching(t)
+			m.Cut(a.Site, b.Site)
+			line, others := saveLine(a, "h", 40), saveLine(a, "other", 40)
+			bad, name := line[25], ownChunk("h", 25)
+			if lacking == "manifest" {
+				name = chunk.Name(bad.ID)
+			}
+			var met atomic.Bool
+			a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if _, asked := replicate.Asked(call); asked && bytes.Contains(kv.Encode(call.Body), name[:]) {
+					met.CompareAndSwap(false, replicate.OfBatch(call))
+					return rpc.Errorf(rpc.NotFound, "it has rotted")
+				}
+				return handle()
+			})
+			m.Heal()
+			arrives(b, slices.Concat(line[:25], line[26:], others)...)
+			if e, _ := b.Lookup(bad.ID); e.Listed() || !met.Load() {
+				t.Errorf("the bad snapshot is listed: %t. It was in a batch: %t", e.Listed(), met.Load())
+			}
+			a.Intercept(nil)
+			arrives(b, bad)
+		})
+	}
+}
+
+// hangBatches makes the site hold back the segments of batches, until release is closed.
+func hangBatches(s *meshtest.Site) (asked, release chan struct{}) {
+	asked, release = make(chan struct{}, 1), make(chan struct{})
+	s.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+		if call.Path == segmentPath && replicate.OfBatch(call) {
+			wait.Wake(asked)
+			select {
+			case <-release:
+			case <-ctx.Done():
+			}
+		}
+		return handle()
+	})
+	return asked, release
+}
+
+func TestNoSnapshotOfTonightWaitsForABatch(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, a, b := startBatching(t)
+		m.Cut(a.Site, b.Site)
+		var missed []*meshtest.Snapshot
+		for host := range 8 {
+			missed = append(missed, saveLine(a, fmt.Sprint("host", host), 2)...)
+		}
+		asked, release := hangBatches(a)
+		m.Heal()
+		<-asked
+		began := time.Now()
+		for host := range 8 {
+			fresh := a.Upload(ofHost(fmt.Sprint("host", host), noise(uint64(host), 1)))
+			fresh.Key = record.NewKey()
+			a.Lead().Replicator.Offer(t.Context(), fresh.Host, fresh.Key, fresh.Blocks(), nil)
+			arrives(b, a.Admit(fresh, record.ID{}))
+		}
+		if took := time.Since(began); took > 4*time.Second {
+			t.Errorf("tonight's snapshots took %v", took)
+		}
+		close(release)
+		arrives(b, missed...)
+	})
+}
+
+func TestASnapshotThatIsHurriedLeavesItsBatch(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, a, b := startBatching(t)
+		m.Cut(a.Site, b.Site)
+		line := saveLine(a, "h", 20)
+		asked, release := hangBatches(a)
+		m.Heal()
+		<-asked
+		began := time.Now()
+		for _, snap := range []*meshtest.Snapshot{line[9], line[3]} {
+			meshtest.Ask(b, api.Hurry, api.HurryRequest{Spec: snap.ID.String()})
+			arrives(b, snap)
+		}
+		if took := time.Since(began); took > 4*time.Second {
+			t.Errorf("the hurried snapshots took %v", took)
+		}
+		close(release)
+		arrives(b, line...)
+	})
+}
+
+func TestASnapshotThatIsForgottenInABatchIsNotListed(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, a, b := startBatching(t)
+		m.Cut(a.Site, b.Site)
+		line := saveLine(a, "h", 20)
+		asked, release := hangBatches(a)
+		m.Heal()
+		<-asked
+		meshtest.Ask(a, api.Forget, api.IDs{IDs: []record.ID{line[5].ID}})
+		b.Eventually("the expiry", func() bool { e, _ := b.Lookup(line[5].ID); return e.Expired() })
+		close(release)
+		arrives(b, slices.Concat(line[:5], line[6:])...)
+		if e, _ := b.Lookup(line[5].ID); e.Listed() {
+			t.Error("the site lists a snapshot that it no longer wanted")
+		}
+	})
+}
+
+func TestABatchSurvivesAChangeOfLeader(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, a, b := startBatching(t)
+		m.Cut(a.Site, b.Site)
+		line := saveLine(a, "h", 30)
+		asked, release := hangBatches(a)
+		m.Heal()
+		<-asked
+		b.Restart(b.Leader().Index)
+		close(release)
+		arrives(b, line...)
+	})
+}
