@@ -43,3 +43,32 @@ With six alternating nights and `--keep-last 2`, each machine keeps two snapshot
 - A clone's first backup looks like a reinstallation. A policy may let the original's last snapshot give way to it, as far as the trash, before the original backs up again.
 - A host that moves to a standby with another UUID, and back, counts as two machines. So do containers that read their nodes' UUIDs. `backup --machine-name` says that they are one.
 - While a dataset is split, a machine from before a reinstallation has a history of its own too.
+
+## Before the clone is known, and clones with equal IDs
+
+Two losses were left. A clone's first backups expired the original's, and clones with equal IDs were never told apart. Equal IDs are common, since only root can read the UUID.
+
+Nothing can tell a clone's first backup from a reinstallation's. So the earlier machine now keeps its own history until it has had time to back up again.
+
+| Option for that time | Result |
+|---|---|
+| Keep only the earlier machine's newest snapshot | Not built. An hourly clone still pushes out all the others under `--keep-last`. |
+| Five weeks for all | Not built. A job that runs on a new machine each hour would keep 840 snapshots. |
+| Count from the new machine's first snapshot | Not built. That snapshot can be freed, and the time would then never pass. |
+| **A week more than the machine's longest interval, up to the job's last backup but one** | Chosen. The very last does not count, since a quarterly clone may run an hour ahead of its original. |
+
+| Option for equal IDs | Result |
+|---|---|
+| The kernel's boot ID | Not built. One machine never returns to an earlier boot, so it is exact. But it misses machines that are restarted between backups, can't tell a clone's first backup from a restart, and needs code for each system. |
+| A counter in the cache | Clones that start at the same minute both count from 10 to 11, for ever. The steps are now random. |
+| A cache that is behind takes a new machine ID at once | Not built. A machine that is rolled back and later loses its cache would return to its first ID, and `latest` would refuse to choose. So would one with two caches. |
+| **A cache that is behind forks, and takes a new ID only once the original has answered** | Chosen |
+
+A fork counts only for policies, where an error keeps more. The original answers by naming the fork in its next stamp, which only a cache that is not behind does.
+A fork also records how far the old line had come. Without that, a second rollback to the same image would pass for the original, once the line's later snapshots were freed.
+
+- A record grows by about 15 bytes, and the start of a backup reads one more record, or up to 32 if the cache is behind.
+- A reinstalled or rolled-back host keeps both histories for about eight days. A job that runs on a new machine each time keeps all of its last eight days, unless it gives `--machine-name`.
+- A clone with equal IDs whose cache was emptied is still not found. It leaves the same records as a second user of one machine.
+- Such clones are one machine until a site knows that one is behind: for one backup if they start together, and for the length of a cut.
+- One that backs up only once or twice looks like a rollback and its undoing, so its snapshots join the original's history after that week.

@@ -120,6 +120,8 @@ type BeginResponse struct {
 	Repairing bool `cbor:",omitzero"`
 	// OtherJobs are the dataset's other recent jobs. The commit says which of them it has outlived.
 	OtherJobs []JobSources `cbor:",omitzero"`
+	// Stamps are the dataset's latest, from which the host makes the commit's.
+	Stamps []record.Stamp `cbor:",omitzero"`
 	// Fence is as in a FenceResponse.
 	Fence *Fence `cbor:",omitzero"`
 }
@@ -254,8 +256,9 @@ type CommitRequest struct {
 	Patterns string `cbor:"Patterns?,omitzero"`
 	// Gaps, unless empty, becomes its record.NoteGaps.
 	Gaps string `cbor:"Gaps?,omitzero"`
-	// Machine is the computer that runs the backup, or zero. It and Outlived become the snapshot's.
+	// Machine is the computer that runs the backup, or zero. It, Stamp and Outlived become the snapshot's.
 	Machine  record.Machine `cbor:"Machine?,omitzero"`
+	Stamp    record.Stamp   `cbor:"Stamp?,omitzero"`
 	Outlived []record.Job   `cbor:"Outlived?,omitzero"`
 	// Annotations become the snapshot's. A host may set only those of disks.
 	Annotations map[string]string `cbor:",omitempty"`

@@ -94,7 +94,7 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 		return sourcelist.Outlived(o.Sources, slices.DeleteFunc(others, func(other api.JobSources) bool { return f.central || other.Job.Central() }))
 	}
 	if o.Machine = machine.This(); f.machineName != "" {
-		o.Machine = machine.Named(f.machineName)
+		o.Machine, o.MachineNamed = machine.Named(f.machineName), true
 	}
 	if err = f.checkDisks(o.Sources); err != nil {
 		return o, err

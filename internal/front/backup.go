@@ -48,7 +48,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	return &api.BeginResponse{
 		Base: f.describeID(begun.Base), Parents: begun.Parents, Began: begun.Began, LastPack: begun.LastPack, TakesRaw: begun.TakesRaw,
 		Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing, Started: begun.Started, OtherJobs: begun.OtherJobs, Seen: seen,
-		Fence: fence,
+		Fence: fence, Stamps: begun.Stamps,
 	}, nil
 }
 

@@ -218,6 +218,7 @@ func (in *Service) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 	if kv.Format(r) >= 6 { // A site that does not know these keys skips them, and is no worse off than without them.
 		if kv.Format(r) >= 7 {
 			s.Follow(req.Machine, parents)
+			s.Stamp = req.Stamp
 		} else {
 			s.FollowAsFormat6(req.Machine, parents)
 		}

@@ -124,6 +124,8 @@ func (m *snapshotMap) read(c *cursor.Cursor) {
 			m.Started = c.Int64()
 		case 33:
 			m.Previous = c.Int64()
+		case 34:
+			m.Stamp.read(c)
 		default:
 			c.Require(false)
 		}

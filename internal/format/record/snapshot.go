@@ -132,6 +132,8 @@ type Snapshot struct {
 	// Machine is the computer that ran the backup, and Followed are the others that made its ancestors. See Cloned.
 	Machine  Machine  `json:"-"`
 	Followed Machines `json:"-"`
+	// Stamp is that of the host's cache, or zero.
+	Stamp Stamp `json:"-"`
 	// Outlived are recent jobs of the dataset that differ from this one by deleted sources. See Outlives.
 	Outlived []Job `json:"-"`
 	// Kind says what the manifest holds. It is empty for files.

@@ -53,10 +53,11 @@ type snapshotMap struct {
 	Outlived    []Job             `cbor:"31,keyasint,omitzero" format:"6"`
 	Started     int64             `cbor:"32,keyasint,omitzero" format:"6"`
 	Previous    int64             `cbor:"33,keyasint,omitzero" format:"6"`
+	Stamp       Stamp             `cbor:"34,keyasint,omitzero" format:"7"`
 }
 
 // lastSnapshotKey is the highest key of snapshotMap.
-const lastSnapshotKey = 33
+const lastSnapshotKey = 34
 
 // ID returns the hash of the snapshot's bytes.
 func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
@@ -83,7 +84,7 @@ func (s *Snapshot) Reencode() []byte {
 		MadeBy: s.MadeBy, Passed: s.Passed, Began: s.Began, Private: s.Private, Imported: s.Imported, ImportedAt: secondsOf(s.ImportedAt), Dropped: s.Dropped,
 		Kind: s.Kind, LockedUntil: secondsOf(s.LockedUntil), Annotations: s.Annotations, Busy: s.Busy, Unread: s.Unread, Recipe: s.Recipe,
 		Machine: uint64(s.Machine), Followed: append([]byte(nil), s.Followed...), Outlived: append([]Job(nil), s.Outlived...),
-		Started: secondsOf(s.Started), Previous: secondsOf(s.Previous),
+		Started: secondsOf(s.Started), Previous: secondsOf(s.Previous), Stamp: s.Stamp,
 	})
 	var was, fields map[any]cbor.RawMessage
 	if s.encoded == "" || decoding.Unmarshal([]byte(s.encoded), &was) != nil || decoding.Unmarshal(known, &fields) != nil {
@@ -129,7 +130,7 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		MadeBy: m.MadeBy, Passed: m.Passed, Began: m.Began, Private: m.Private, Imported: m.Imported, ImportedAt: timeOf(m.ImportedAt), Dropped: m.Dropped,
 		Kind: m.Kind, LockedUntil: timeOf(m.LockedUntil), Annotations: m.Annotations, Busy: m.Busy, Unread: m.Unread, Recipe: m.Recipe,
 		Machine: Machine(m.Machine), Followed: Machines(m.Followed), Outlived: m.Outlived, encoded: string(data),
-		Started: timeOf(m.Started), Previous: timeOf(m.Previous),
+		Started: timeOf(m.Started), Previous: timeOf(m.Previous), Stamp: m.Stamp,
 	}, nil
 }
 

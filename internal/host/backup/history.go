@@ -43,6 +43,7 @@ type earlier struct {
 // listHistory returns the snapshots that the site has of the dataset: the job's own first, and each kind newest first.
 func (p *pass) listHistory(site *client.Site, commit *api.CommitRequest) ([]*earlier, error) {
 	var own, others []*earlier
+	machine := p.machine()
 	for info, err := range site.Snapshots(p.ctx, api.SnapshotsRequest{Host: p.Host, Dataset: p.Dataset}) {
 		if errors.Is(err, client.ErrUnreachable) {
 			p.fail(err)
@@ -50,7 +51,7 @@ func (p *pass) listHistory(site *client.Site, commit *api.CommitRequest) ([]*ear
 		if err != nil {
 			return nil, err
 		}
-		if info.Snapshot.OfCloneOf(p.Machine) { // Its files are not this machine's.
+		if info.Snapshot.OfCloneOf(machine) { // Its files are not this machine's.
 			continue
 		}
 		s := &earlier{Snapshot: &info.Snapshot, nodes: p.siteNodes(), ownJob: info.Snapshot.Job() == commit.Job, isBase: info.ID == commit.Base}

@@ -33,6 +33,8 @@ type Options struct {
 	Recipe uint64
 	// Machine is the computer that runs the backup, or zero.
 	Machine record.Machine
+	// MachineNamed says that all computers which give this Machine are meant to count as one.
+	MachineNamed bool
 	// Outlived, unless nil, returns those of the dataset's other jobs that differ from this one by deleted sources.
 	Outlived func(others []api.JobSources) []record.Job
 	// Config and Patterns are as in api.CommitRequest.

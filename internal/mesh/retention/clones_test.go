@@ -15,6 +15,7 @@ func byMachines(letters string) history {
 	var parents []*record.Snapshot
 	for i, letter := range letters {
 		h[i].Snapshot.Follow(record.NewMachine(uint32(letter|' '), 1), parents)
+		h[i].Snapshot.Previous = h[i].Snapshot.Time.Add(-day)
 		h[i].State, parents = h[i].WithExpired(letter < 'a'), []*record.Snapshot{&h[i].Snapshot}
 	}
 	return h
@@ -22,12 +23,16 @@ func byMachines(letters string) history {
 
 func TestEachCloneHasItsOwnHistory(t *testing.T) {
 	for letters, want := range map[string][]int{
-		"aaabbb":   {4, 5},             // reinstalled
-		"ababab":   {2, 3, 4, 5},       // cloned
-		"aabaaaaa": {2, 6, 7},          // the clone ran once
-		"ababbbbb": {0, 2, 6, 7},       // the original has stopped
-		"abcabcab": {2, 3, 4, 5, 6, 7}, // two clones
-		"aBaBaaa":  {5, 6},             // the clone's snapshots are forgotten
+		"aaab":           {1, 2, 3},          // cloned or reinstalled
+		"aaabbbbbbbbb":   {1, 2, 10, 11},     // the original may only be away
+		"aaabbbbbbbbbb":  {11, 12},           // reinstalled
+		"aaabbbbbbbbbbc": {11, 12, 13},       // and then cloned
+		"aaabc":          {1, 2, 3, 4},       // two clones have run before the original
+		"ababab":         {2, 3, 4, 5},       // cloned
+		"aabaaaaa":       {2, 6, 7},          // the clone ran once
+		"ababbbbb":       {0, 2, 6, 7},       // the original has stopped
+		"abcabcab":       {2, 3, 4, 5, 6, 7}, // two clones
+		"aBaBaaa":        {5, 6},             // the clone's snapshots are forgotten
 	} {
 		got := kept(byMachines(letters).judged(time.UTC, 0, api.Policy{Keep: counts{api.Last: 2}}))
 		if slices.Sort(got); !slices.Equal(got, want) {
@@ -50,5 +55,37 @@ func TestEachCloneHasItsOwnFloor(t *testing.T) {
 	}
 	if last[0] != 28 || last[1] != 29 || len(stay) > 14 {
 		t.Errorf("kept %v", stay)
+	}
+}
+
+func TestAForkOfACacheExpiresNothingOfTheOriginal(t *testing.T) {
+	h := byMachines("aaaaaa")
+	for i := range h {
+		if h[i].Snapshot.Stamp.Line = 1; i >= 3 {
+			h[i].Snapshot.Stamp = record.Stamp{Line: 2, From: 1}
+		}
+	}
+	got := kept(h.judged(time.UTC, 0, api.Policy{Keep: counts{api.Last: 2}}))
+	if slices.Sort(got); !slices.Equal(got, []int{1, 2, 4, 5}) {
+		t.Errorf("kept %v", got)
+	}
+}
+
+func TestNoClockHurriesTheEndOfAnEarlierMachinesHistory(t *testing.T) {
+	h := byMachines("aaabbb")
+	for i := 4; i < len(h); i++ {
+		s := &h[i].Snapshot
+		s.Time, s.Previous = s.Time.Add(year), s.Previous.Add(year)
+	}
+	if got := kept(h.judged(time.UTC, year, api.Policy{Keep: counts{api.Last: 2}})); !slices.Contains(got, 1) || !slices.Contains(got, 2) {
+		t.Errorf("kept %v", got)
+	}
+}
+
+func TestAMonthlyMachineHasAMonthToBackUpAgain(t *testing.T) {
+	h := byMachines("aabbbbbbbbbbbbbbbbbbbb")
+	h[1].Snapshot.Previous = h[1].Snapshot.Time.Add(-30 * day)
+	if got := kept(h.judged(time.UTC, 0, api.Policy{Keep: counts{api.Last: 1}})); !slices.Contains(got, 1) {
+		t.Errorf("kept %v", got)
 	}
 }

@@ -41,7 +41,7 @@ func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacemen
 		t.config.Group.Look(func(r kv.Reader) {
 			entries, added = slices.Collect(c.Snapshots.Dataset(r, name.Host, name.Dataset)), addedBy(r, name.Host)
 		})
-		for _, series := range (&planner{jobs: &t.jobs}).byJob(entries) {
+		for _, series := range split(entries, (&planner{jobs: &t.jobs}).seriesKeys(entries)) {
 			all = append(all, replacements(series, added)...)
 		}
 	}
