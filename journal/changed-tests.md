@@ -385,3 +385,6 @@ After that reading, four were tightened as the reader proposed. `TestAPolicyCove
 `unapply` in `test/e2e/stored_test.go` took every sample's log to be whole. That of release 0.6 is cut, so deleting the state made damage that no crash makes. It now puts the cut entries back first, and asserts the same. A model that wrote neither change read both, and found them as strict.
 
 Three tests of open bugs in `internal/buckets` became tests of their fixes, with the same set-ups, and now fail if the bug shows. They are those of a site that has used its reserve, of one that can't switch to a seal, and of one that came back cut off. The last still expects the 503, and demands that `status` has said "not yet confirmed" before.
+
+Two more changed with the fixes for clones and locks. The lock model has its upper bound back: a forgotten snapshot stays so unless a covering policy came first, in truth or by the dates. That is stricter.
+`TestEachCloneHasItsOwnHistory` expected a reinstalled host's old snapshots to go after three nights. It now demands that they stay for nine, and go at the tenth.

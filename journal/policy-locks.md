@@ -35,7 +35,24 @@ Testing "is it expired?" as the commit arrives is not enough, because the expiry
 
 That date let a backup escape: a clock that was two hours slow dated it before the start, and it stayed forgotten. From format 7 on, the lock brings the snapshot back whatever its date.
 Allowing for the difference that sites measure when they meet was rejected, since the clock may have been put right by then. The wait for acknowledgements stays, because it protects a policy that was set after an unnoticed rollback.
-The price: what a cut-off site really did forget before the policy was set comes back too, for the lock's length.
+The price was that what a cut-off site really did forget before the policy was set came back too, for the lock's length.
+
+### Running times as proof
+
+The two cases leave the same records, but not the same running times. A snapshot is older than the start if its site has had it for longer than the start can have existed.
+The first needs a lower bound, which any running time is. The second needs an upper bound, and a running time leaves out stops and elections. So only the leader that has led since before the start gives one.
+
+| Option | Result |
+|---|---|
+| Bound the start's age by the longer of its site's dates and running time | Not built. A fast clock that a restart puts right shortens both, and a backup escapes. |
+| Only the snapshot's own site decides, with no new record | Not built. After a cut that outlasts its trash period it has released the snapshot, and can't bring it back. |
+| Each site asks, and drops its cover without a record | Not built. A site that joins later learns of the cover from the history, and would ask a leader that no longer knows. |
+| **Each site asks, and one that has the proof writes a record** | Chosen. It asks for the snapshot's age first, so the time between the two calls counts towards a lock. |
+
+A snapshot notes the running time of the last tick, which is up to a minute old, so that bound gives away five minutes and must agree with the dates. The start of a trash period is exact.
+The model again demands that a forgotten snapshot stays so, unless a covering policy came first in truth or by the dates.
+
+What remains has no fix that is safe. If the policy's site was down, nothing has measured that time. An election alone could be bridged by the other nodes, if each kept proving that the policy did not yet exist; that was not built.
 
 ## Replays
 

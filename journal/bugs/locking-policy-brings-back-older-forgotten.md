@@ -12,4 +12,4 @@
 
 **Cost.** A cut-off site's clock that is behind leaves unlocked the backups that it dates before the policy.
 
-**Open again.** [The fix for a slow clock](slow-clock-escapes-a-locking-policy.md) undid this one, since the two cases can leave the same records. [The design](../policy-locks.md#bringing-a-snapshot-back) says why. `test/known/run admin/locking-policy-brings-back-older-forgotten` shows it.
+**Opened again, and fixed again.** [The fix for a slow clock](slow-clock-escapes-a-locking-policy.md) undid this one, since the two cases can leave the same records. The sites now [compare running times](../policy-locks.md#running-times-as-proof), at the cost of a new record and call in format 7. `TestALockingPolicyBringsBackOnlyWhatWasMadeAfterIt` and `test/fixed/run admin/locking-policy-brings-back-older-forgotten` show it. Where running times prove nothing, as after a change of leader at the policy's site, the snapshot still comes back.

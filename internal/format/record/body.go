@@ -41,6 +41,8 @@ type Body struct {
 	SeenMore *SeenMore `cbor:"24,keyasint,omitzero" format:"6"`
 	// Covered names snapshots whose locks await their records.
 	Covered *Covered `cbor:"25,keyasint,omitzero" format:"6"`
+	// Spared names covered snapshots that have expired, and have proved to be older than the policy. Its lock brings none of them back.
+	Spared *Covered `cbor:"28,keyasint,omitzero" format:"7"`
 
 	// Added may accompany Commit.
 	Added *Added `cbor:"16,keyasint,omitempty"`

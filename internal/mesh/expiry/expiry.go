@@ -30,6 +30,8 @@ type Config struct {
 	Group  *consensus.Group
 	Gossip *gossip.Gossip
 	Mux    *rpc.Mux
+	// Client reaches the site's nodes.
+	Client *rpc.Client
 	// Clock runs while this node leads. The default has lockclock.System.
 	Clock *lockclock.Clock
 	// Trash is how long this site lets an expired snapshot be undeleted.
@@ -57,6 +59,8 @@ func New(config Config) *Expiry {
 	e.serveSnapshots()
 	e.serveSites()
 	tickNow.Handle(config.Mux, e.serveTick)
+	askAges.Handle(config.Mux, e.serveAges)
+	leaderAges.Handle(config.Mux, e.serveLeaderAges)
 	return e
 }
 
@@ -76,6 +80,7 @@ type commands struct {
 
 	lock         consensus.Command[locking, rpc.Empty]
 	advanceLocks consensus.Command[catalog.LockTime, rpc.Empty]
+	answerAges   consensus.Command[catalog.AgeAnswer, rpc.Empty]
 
 	intend                     consensus.Command[members.Intent, rpc.Empty]
 	dropIntent, retireIntended consensus.Command[record.Key, rpc.Empty]
@@ -98,6 +103,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.rescue, all.tick, all.start, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
 		all.intend, all.dropIntent, all.retireIntended, all.tally, all.lock, all.advanceLocks, all.prolong, NoteGuest(c),
+		all.answerAges,
 	}
 }
 
@@ -145,6 +151,13 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Lives.AdvanceLocks(tx, *now)
 			return nil
 		}),
+		answerAges: consensus.Command[catalog.AgeAnswer, rpc.Empty]{
+			Kind: "catalog.answer-ages", Format: 7,
+			Apply: func(tx kv.Tx, _ consensus.Position, a *catalog.AgeAnswer) (*rpc.Empty, error) {
+				c.Lives.AnswerAges(tx, a)
+				return &rpc.Empty{}, nil
+			},
+		},
 		tick: consensus.Change("catalog.tick.2", func(tx kv.Tx, now *time.Duration) error {
 			c.Trash.Tick(tx, *now)
 			return nil

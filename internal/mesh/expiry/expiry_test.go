@@ -43,7 +43,7 @@ func startNodes(t *testing.T, nodes int, trash map[string]time.Duration, names .
 		Sites: names, Nodes: nodes,
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return append(expiry.Commands(c), displace(c)) },
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
-			e := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Trash: trash[s.Catalog.Site]})
+			e := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client, Trash: trash[s.Catalog.Site]})
 			m.expiries.Store(s, e)
 			n.Go(e.Run)
 		},

@@ -46,11 +46,12 @@ func (e *Expiry) lead(ctx context.Context) {
 			return
 		}
 	}
-	var rescue sync.WaitGroup
-	defer rescue.Wait()
-	rescue.Go(func() { e.rescueStranded(ctx) })
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	helpers.Go(func() { e.rescueStranded(ctx) })
 
 	e.config.Group.Look(func(r kv.Reader) { e.config.Clock.Lead(ctx, e.config.Catalog.Trash.Elapsed(r)) })
+	helpers.Go(func() { e.answerAges(ctx) })
 	var holds follow.Mark
 	for {
 		changed, step := e.config.Group.Changed(), time.Now()

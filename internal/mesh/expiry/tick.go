@@ -9,9 +9,9 @@ import (
 
 var tickNow = rpc.Method[rpc.Empty, rpc.Empty]{Path: "/v1/expiry/tick", Allow: rpc.SiteNodes, MaxBytes: 64}
 
-// Tick has the leader bring the catalog's running time up to date. client reaches the site's nodes.
-func (e *Expiry) Tick(ctx context.Context, client *rpc.Client) error {
-	_, err := consensus.CallLeader(ctx, e.config.Group, client, tickNow, &rpc.Empty{})
+// Tick has the leader bring the catalog's running time up to date.
+func (e *Expiry) Tick(ctx context.Context) error {
+	_, err := consensus.CallLeader(ctx, e.config.Group, e.config.Client, tickNow, &rpc.Empty{})
 	return err
 }
 

@@ -33,12 +33,12 @@ func startSites(t *testing.T, run bool) *gossiptest.Mesh {
 			return slices.Concat(expiry.Commands(c), retention.Commands(c), upgrade.Commands(c))
 		},
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
-			trash := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux})
+			trash := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client})
 			n.Go(trash.Run)
 			n.Go(upgrade.Service{Group: n.Group, Catalog: s.Catalog, Log: slog.New(slog.DiscardHandler)}.Run)
 			policies := retention.New(retention.Config{
 				Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux,
-				Tick:     func(ctx context.Context) error { return trash.Tick(ctx, n.Client) },
+				Tick:     trash.Tick,
 				Witness:  func(context.Context) (*api.Kept, error) { return &api.Kept{}, nil },
 				Register: func(kv.Reader, string) retention.Enrolment { return retention.Enrolment{} },
 			})

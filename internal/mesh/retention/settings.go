@@ -207,6 +207,9 @@ func (t *Retention) assign(ctx context.Context, name string, next *api.Policy, c
 	}); err != nil {
 		return nil, err
 	}
+	if next != nil && next.Lock() > 0 { // The site notes its running time with the start of a lock.
+		t.tick(ctx)
+	}
 	if t.config.Group.Format() >= 5 { // A site with an earlier release ignores the date.
 		a.Date = clock.Now().UnixMilli()
 	}

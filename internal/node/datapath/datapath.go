@@ -127,7 +127,7 @@ func Open(cfg Config) (*Parts, error) {
 	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Lenient.Nodes(), Chunks: chunks.Lenient, Busy: chunks.Activity.Busy, Log: log})
 	p.Retention = retention.New(retention.Config{
 		Catalog: cat, Group: group, Gossip: p.Gossip, Nodes: chunks.Lenient.Nodes(), AwaitVerdicts: p.Detector.AwaitAll, Mux: mux, Log: log,
-		Tick:     func(ctx context.Context) error { return p.Expiry.Tick(ctx, client) },
+		Tick:     func(ctx context.Context) error { return p.Expiry.Tick(ctx) },
 		Witness:  func(ctx context.Context) (*api.Kept, error) { return p.Expiry.Witness(ctx) },
 		Register: access.Register{Catalog: cat}.Enrolment,
 	})
@@ -142,7 +142,10 @@ func Open(cfg Config) (*Parts, error) {
 		cfg.LockClock = lockclock.System
 	}
 	clock := &lockclock.Clock{Source: cfg.LockClock}
-	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Clock: clock, Trash: cfg.Trash, Unexplained: p.OnlyOnDisks, Stranded: p.stranded, Log: log})
+	p.Expiry = expiry.New(expiry.Config{
+		Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Client: client, Clock: clock, Trash: cfg.Trash,
+		Unexplained: p.OnlyOnDisks, Stranded: p.stranded, Log: log,
+	})
 	p.Buckets = buckets.New(buckets.Config{
 		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Log: log,
 		Clock: clock, Meter: p.Meter, Sealer: cfg.Credentials.Sealer(),

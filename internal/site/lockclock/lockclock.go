@@ -44,6 +44,12 @@ func (c *Clock) Lead(ctx context.Context, ran time.Duration) {
 	c.term.Store(&term{ctx, steady, ran})
 }
 
+// HasCountedSince reports whether this node's present lead began before the site had run for some time.
+func (c *Clock) HasCountedSince(ran time.Duration) bool {
+	t := c.term.Load()
+	return t != nil && t.ran < ran
+}
+
 // Now returns the present reading, or consensus.ErrNotLeading.
 func (c *Clock) Now() (Reading, error) {
 	t := c.term.Load()

@@ -215,7 +215,7 @@ func (u *update) matters(r *record.Record) bool {
 	case b.Repeats != nil:
 		first := u.repeated(b.Repeats)
 		return first != nil && u.matters(first)
-	case b.Covered != nil:
+	case b.Covered != nil, b.Spared != nil:
 		return false // Every member has acknowledged the policy, so the locks have records of their own.
 	case b.Survivors != nil, b.Checkpoint != nil, b.Lacks != nil:
 		return false // the checkpoint that spans it says more

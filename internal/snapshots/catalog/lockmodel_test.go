@@ -21,6 +21,7 @@ type lockModel struct {
 	changes []*modelChange
 	backups []*modelBackup
 	reached map[string]int
+	events  int
 }
 
 // modelEvent is the last record of a command, what its site held before it, and the hour by that site's clock.
@@ -28,6 +29,8 @@ type modelEvent struct {
 	at   record.Dot
 	knew record.Vector
 	hour int
+	// turn is its place in the true order of events.
+	turn int
 }
 
 type modelChange struct {
@@ -45,7 +48,8 @@ type modelBackup struct {
 }
 
 func (m *lockModel) event(l locker, hour int, do func()) modelEvent {
-	e := modelEvent{knew: ledger.Vector(l.Disk), hour: hour}
+	m.events++
+	e := modelEvent{knew: ledger.Vector(l.Disk), hour: hour, turn: m.events}
 	do()
 	log := ledger.Now(l.Disk).Log
 	e.at = record.Dot{Log: log, Seq: ledger.HeadOf(l.Disk, log).Seq}
@@ -76,6 +80,7 @@ func (m *lockModel) step() {
 		l.Log.Continue(l.Disk, m.Uint64())
 	case roll < 12 && l.Log.Untidy(l.Disk):
 		l.Log.Tidy(l.Disk)
+	case roll < 13 && l.answersAges(m.older):
 	default: // Part of a batch arrives.
 		have := ledger.Vector(l.Disk)
 		batch, _ := ledger.Missing(m.sites[m.IntN(3)].Disk, ledger.Peer{Log: ledger.Now(l.Disk).Log, Confirmed: have, Expected: have})
@@ -87,9 +92,16 @@ func (m *lockModel) step() {
 	m.judgeMeanwhile(l)
 }
 
-// lock returns the longest lock of the changes that a site holds and that cover a backup.
+// older is what the sites' running times show.
+func (m *lockModel) older(id record.ID, start record.Dot) bool {
+	b := m.backups[slices.IndexFunc(m.backups, func(b *modelBackup) bool { return b.id == id })]
+	return b.turn < m.changes[slices.IndexFunc(m.changes, func(c *modelChange) bool { return c.start == start })].turn
+}
+
+// lock returns the longest lock of the changes that a site holds and that cover a backup, and of those that bring it back.
+// Those are the changes that came before it, either truly or by the clocks.
 // A change is replaced in several records, so a backup that knew only some of them has at least the first result and at most the last.
-func (m *lockModel) lock(b *modelBackup, held record.Vector) (least, most int) {
+func (m *lockModel) lock(b *modelBackup, held record.Vector) (least, bringsBack, most int) {
 	for _, c := range m.changes {
 		if !held.Has(c.start) || c.knew.Has(b.at) {
 			continue
@@ -103,10 +115,12 @@ func (m *lockModel) lock(b *modelBackup, held record.Vector) (least, most int) {
 			most = max(most, c.hours)
 		}
 		if !endedAt(func(end *modelChange) record.Dot { return end.start }) {
-			least = max(least, c.hours)
+			if least = max(least, c.hours); b.hour > c.hour || b.turn > c.turn {
+				bringsBack = max(bringsBack, c.hours)
+			}
 		}
 	}
-	return least, most
+	return least, bringsBack, most
 }
 
 func hoursLocked(b *modelBackup, e catalog.Entry) int {
@@ -120,7 +134,7 @@ func hoursLocked(b *modelBackup, e catalog.Entry) int {
 func (m *lockModel) judgeMeanwhile(l locker) {
 	held := ledger.Vector(l.Disk)
 	for i, b := range m.backups {
-		if least, most := m.lock(b, held); held.Has(b.at) {
+		if least, _, most := m.lock(b, held); held.Has(b.at) {
 			if got := hoursLocked(b, l.entry(b.id)); got > most || got < least && !b.forgotten {
 				m.t.Fatalf("%s locks backup %d for %d hours, not %d to %d", l.Catalog.Site, i, got, least, most)
 			}
@@ -132,9 +146,12 @@ func (m *lockModel) judgeAtRest(when string) {
 	for _, l := range m.sites {
 		held := ledger.Vector(l.Disk)
 		for i, b := range m.backups {
-			least, most := m.lock(b, held)
+			least, bringsBack, most := m.lock(b, held)
 			e := l.entry(b.id)
-			if got := hoursLocked(b, e); got < least || got > most || e.Expired() != (b.forgotten && got == 0) {
+			if b.forgotten {
+				least, most = bringsBack, min(most, 99*bringsBack)
+			}
+			if got := hoursLocked(b, e); got < least || got > most || e.Expired() != (b.forgotten && bringsBack == 0) {
 				m.t.Fatalf("%s, %s locks backup %d for %d hours, not %d to %d. Forgotten: %t, expired: %t", when, l.Catalog.Site, i, got, least, most, b.forgotten, e.Expired())
 			}
 			m.reached[fmt.Sprintf("forgotten %t, locked later %t", b.forgotten, e.LockedUntil.After(e.Snapshot.LockedUntil))]++
@@ -166,17 +183,17 @@ func TestLockingPoliciesAgainstAModel(t *testing.T) {
 					old = b.Disk.Clone()
 				}
 			}
-			converge(a, b, c)
+			convergeKnowing(m.older, a, b, c)
 			m.judgeAtRest("at rest")
 			b.StartOn(old)
-			converge(a, b, c)
+			convergeKnowing(m.older, a, b, c)
 			m.judgeAtRest("after a rollback")
 			c.StartOn(kv.NewMemory())
-			converge(a, b, c)
+			convergeKnowing(m.older, a, b, c)
 			m.judgeAtRest("after a rebuild")
 			a.assigns("0", removal, 0)
 			a.assigns("1", removal, 0)
-			converge(a, b, c)
+			convergeKnowing(m.older, a, b, c)
 			for _, l := range m.sites {
 				if rows := catalog.LockRows(l.Disk); rows > 0 {
 					t.Errorf("%s keeps %d rows of policies that have gone", l.Catalog.Site, rows)

@@ -23,8 +23,8 @@ import (
 //   - The start's record says which commits its author knew.
 //   - Each site acknowledges a start at once, ahead of its next commit.
 //
-// No date decides that, nor whether the lock brings back a snapshot that was expired apart. A date only decides how soon
-// the lock is recorded. journal/policy-locks.md has the argument.
+// No date decides that. The lock also brings back a snapshot that was expired apart, unless that is dated before the start
+// and lockages.go proves the dates' order. journal/policy-locks.md has the argument.
 
 // lockTerm is the time of one version of a locking policy. It stays until all sites have acknowledged its end.
 type lockTerm struct {
@@ -36,6 +36,9 @@ type lockTerm struct {
 	Own bool
 	// Gaps are the logs in which this site has passed over records since the start, and so perhaps over an acknowledgement.
 	Gaps []record.Log
+	// Author is the site that wrote the start. If the term is Own, Ran is State.Elapsed at the start.
+	Author string        `cbor:",omitzero" format:"7"`
+	Ran    time.Duration `cbor:",omitzero" format:"7"`
 }
 
 func (t *lockTerm) ended() bool { return t.End != record.Dot{} }
@@ -60,7 +63,14 @@ const (
 	// untold is a second row of a cover that awaitsAcks, until a Covered record names it. A replay judges
 	// no commit again, so a site that is rebuilt or new learns of the cover only from that record.
 	untold
+	// awaitsAges follows awaitsAcks if the snapshot has expired by then. See AgeQuestion.
+	awaitsAges
+	// isSpared is no cover, but marks a snapshot that a Spared record has named.
+	isSpared
 )
+
+// enforced are the stages in which a cover locks its snapshot.
+var enforced = []uint64{revives, awaitsAcks, awaitsAges}
 
 func (t *lockTerm) covers(stage uint64) table.Key {
 	return table.Covers.Key().Number(stage).Dot(t.Start)
@@ -91,6 +101,11 @@ func (u *update) noteTerms(r *record.Record) (started *lockTerm) {
 	for _, c := range standing {
 		if c.At == r.At && c.Causal && decodePolicy(c.Value).Lock() > 0 {
 			started = &lockTerm{Start: r.At, Policy: c.Value, DateMillis: c.Date, Own: r.At.Log == u.Log}
+			if kv.Format(u.tx) >= 7 {
+				if started.Author = r.Site; started.Own {
+					started.Ran = duration(u.State.Elapsed)
+				}
+			}
 			kv.Store(u.tx, started.key(), started)
 		}
 	}
@@ -162,7 +177,10 @@ func (u *update) coverBy(t *lockTerm, s *stored) {
 		stage = revives
 	}
 	l := record.NewLock(s.snapshot.LockFrom(), length)
-	if !u.lacksLock(s, length) || s.snapshot.LockedUntil.Unix() >= l.UntilMillis/1000 || !bringsBack(u.tx, stage) && s.expired() {
+	if !u.lacksLock(s, length) || s.snapshot.LockedUntil.Unix() >= l.UntilMillis/1000 || !mayBringBack(u.tx, stage) && s.expired() {
+		return
+	}
+	if _, spared := u.tx.Get(t.covers(isSpared).ID(s.id)); spared {
 		return
 	}
 	kv.Store(u.tx, t.covers(stage).ID(s.id), l)
@@ -173,8 +191,8 @@ func (u *update) coverBy(t *lockTerm, s *stored) {
 	u.coversChanged = true
 }
 
-// bringsBack reports whether a cover takes a snapshot out of the trash. Before format 7 that went by its date.
-func bringsBack(r kv.Reader, stage uint64) bool { return stage == revives || kv.Format(r) >= 7 }
+// mayBringBack reports whether a cover can take a snapshot out of the trash. Before format 7 that went by its date alone.
+func mayBringBack(r kv.Reader, stage uint64) bool { return stage == revives || kv.Format(r) >= 7 }
 
 // applyCovered takes on the covers that a Covered record names. They need no second such record.
 func (u *update) applyCovered(r *record.Record) {
@@ -225,7 +243,7 @@ func (u *update) defendCovers(s *stored, expiry *record.Record) {
 // uncover is for a snapshot that this site had listed before its rollback, and so before any term that it has started since.
 func (u *update) uncover(id record.ID) {
 	for _, t := range lockTerms(u.tx) {
-		for _, stage := range []uint64{revives, awaitsAcks} {
+		for _, stage := range enforced {
 			if _, covered := u.tx.Get(t.covers(stage).ID(id)); covered && t.Own {
 				u.tx.Delete(t.covers(stage).ID(id))
 				if load(u.tx, id) != nil {
@@ -241,7 +259,7 @@ func (u *update) enforceCovers(id record.ID) {
 	l := takeLock(u.tx, id)
 	l.CoveredMillis = 0
 	for _, t := range lockTerms(u.tx) {
-		for _, stage := range []uint64{revives, awaitsAcks} {
+		for _, stage := range enforced {
 			cover, _ := kv.Load[record.Lock](u.tx, t.covers(stage).ID(id))
 			l.CoveredMillis = max(l.CoveredMillis, cover.UntilMillis)
 		}
@@ -316,15 +334,23 @@ func (u *update) settleCovers() {
 			continue
 		}
 		stage := table.LastNumber(row.Key[:len(table.Covers.Key().Number(revives))])
-		if u.lacksLock(s, l.Length) && (bringsBack(u.tx, stage) || !s.expired()) && u.mayRevive(s) {
+		switch {
+		case !u.lacksLock(s, l.Length) || !u.mayRevive(s):
+		case stage == revives || !s.expired():
 			u.giveLock(s, &l)
+		case mayBringBack(u.tx, stage):
+			t := lockTerm{Start: table.LastDot(row.Key[:len(row.Key)-len(s.id)])}
+			kv.Store(u.tx, t.covers(awaitsAges).ID(s.id), &l)
 		}
 		u.enforceCovers(s.id)
 	}
 	for _, t := range lockTerms(u.tx) {
 		u.tellCovers(t)
 		hasRows := func(stage uint64) bool { return !isEmpty(u.tx, t.covers(stage)) }
-		if t.ended() && !slices.ContainsFunc([]uint64{revives, awaitsAcks, untold}, hasRows) && u.acknowledgedByOthers(u.tx, t.End) {
+		if t.ended() && !slices.ContainsFunc(enforced, hasRows) && !hasRows(untold) && u.acknowledgedByOthers(u.tx, t.End) {
+			for _, row := range table.Take(t.covers(isSpared).All(u.tx), -1) {
+				u.tx.Delete(row.Key)
+			}
 			u.tx.Delete(t.key())
 		}
 	}

@@ -35,7 +35,13 @@ func (l locker) assigns(name string, hours, clock int) {
 func (l locker) sets(hours, clock int) { l.assigns("p", hours, clock) }
 
 // converge has the sites talk, and do their background work, until nothing is left to do.
+// They can prove no snapshot to be older than a policy.
 func converge(sites ...locker) {
+	convergeKnowing(func(record.ID, record.Dot) bool { return false }, sites...)
+}
+
+// convergeKnowing is converge among sites whose running times show which snapshots are older than the start of a policy.
+func convergeKnowing(older func(record.ID, record.Dot) bool, sites ...locker) {
 	var all []*catalogtest.Site
 	for _, l := range sites {
 		all = append(all, l.Site)
@@ -47,8 +53,26 @@ func converge(sites ...locker) {
 			for ; l.Log.Untidy(l.Disk); busy = true {
 				l.Log.Tidy(l.Disk)
 			}
+			busy = l.answersAges(older) || busy
 		}
 	}
+}
+
+// answersAges answers the site's open questions, and reports whether it had any.
+func (l locker) answersAges(older func(record.ID, record.Dot) bool) bool {
+	questions := l.Lives.AgeQuestions(l.Disk)
+	for _, q := range questions {
+		a := &catalog.AgeAnswer{Start: q.Start}
+		for _, id := range q.Snapshots {
+			if older(id, q.Start) {
+				a.Older = append(a.Older, id)
+			} else {
+				a.Others = append(a.Others, id)
+			}
+		}
+		l.Lives.AnswerAges(l.Disk, a)
+	}
+	return len(questions) > 0
 }
 
 // expectLock demands that the sites list a snapshot with a lock until an hour, or with none if that is zero.

@@ -170,6 +170,8 @@ func (u *update) apply(r *record.Record) {
 		u.applyRevive(r)
 	case b.Covered != nil:
 		u.applyCovered(r)
+	case b.Spared != nil:
+		u.applySpared(b.Spared)
 	case b.Unhold != nil:
 		u.applyUnhold(b.Unhold)
 	case b.Release != nil:
