@@ -2,7 +2,6 @@ package expiry
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -12,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -123,7 +123,6 @@ func (e *Expiry) askAges(ctx context.Context, site string, req *agesRequest) (*a
 
 // mayAnswer reports whether a site is this one, or a member that has askAges.
 func (e *Expiry) mayAnswer(site string) (may bool) {
-	c := e.config.Catalog
-	e.config.Group.Look(func(r kv.Reader) { may = slices.Contains(c.Mesh.MemberNames(r), site) && formats.Of(r, site) >= 7 })
-	return may || site == c.Site
+	e.config.Group.Look(func(r kv.Reader) { may = !members.Retired(r)[site] && formats.Of(r, site) >= 7 })
+	return may || site == e.config.Catalog.Site
 }
