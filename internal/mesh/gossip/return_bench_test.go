@@ -246,50 +246,93 @@ func displaceCommand(c *catalog.Catalog) consensus.Command[[]catalog.Displacemen
 	})
 }
 
-// BenchmarkMassExpiry has one of four sites expire twelve of fourteen nights, with no trash period. It times that until all sites have freed them.
-func BenchmarkMassExpiry(b *testing.B) {
-	const nights, kept = 14, 2
-	m := startFour(b, func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
+// startExpiring is startFour with sites that release and free what has expired, with no trash period.
+func startExpiring(b *testing.B) *gossiptest.Mesh {
+	return startFour(b, func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 		n.Go(expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux}).Run)
 	})
-	first, hosts := m.Sites[0], *returnHosts/4
+}
+
+// playToExpire plays fourteen nights at all sites, and returns the expiry of the first twelve.
+func playToExpire(b *testing.B, m *gossiptest.Mesh) (going []catalog.Displacement) {
+	const nights, kept = 14, 2
+	hosts := *returnHosts / 4
+	var work sync.WaitGroup
+	made := make([][]record.ID, len(m.Sites))
+	for i, s := range m.Sites {
+		work.Go(func() { made[i] = playNights(b, nights, hosts, s, slices.Delete(slices.Clone(m.Sites), i, i+1)...) })
+	}
+	work.Wait()
+	m.Spread(m.Sites[0].Commit("last", time.Now()))
+	for _, ids := range made {
+		for i := range hosts * (nights - kept) { // A policy goes host by host.
+			host, night := i/(nights-kept), i%(nights-kept)
+			going = append(going, catalog.Displacement{ID: ids[night*hosts+host], Successor: ids[(nights-kept)*hosts+host]})
+		}
+	}
+	return going
+}
+
+// expireAll has the first site expire snapshots, and waits until all sites have freed them.
+func expireAll(b *testing.B, m *gossiptest.Mesh, going []catalog.Displacement) {
+	first, parts := m.Sites[0], &consensus.Bulk{Least: 100, Most: 200}
+	if err := consensus.InParts(b.Context(), first.Leader().Group, parts, going, func(ctx context.Context, part []catalog.Displacement) error {
+		_, err := displaceCommand(first.Catalog).Propose(ctx, first.Leader().Group, &part)
+		return err
+	}); err != nil {
+		b.Fatal(err)
+	}
+	for _, s := range m.Sites {
+		for left := true; left; time.Sleep(10 * time.Millisecond) {
+			s.View(func(r kv.Reader) {
+				left = s.Catalog.Snapshots.Freed() < uint64(len(going)) || s.Catalog.Snapshots.Counts(r).Trashed > 0
+			})
+		}
+	}
+}
+
+// BenchmarkMassExpiry has one of four sites expire twelve of fourteen nights. It times that until all sites have freed them.
+func BenchmarkMassExpiry(b *testing.B) {
+	m := startExpiring(b)
 	for b.Loop() {
 		b.StopTimer()
-		var work sync.WaitGroup
-		made := make([][]record.ID, len(m.Sites))
-		for i, s := range m.Sites {
-			work.Go(func() { made[i] = playNights(b, nights, hosts, s, slices.Delete(slices.Clone(m.Sites), i, i+1)...) })
-		}
-		work.Wait()
-		m.Spread(first.Commit("last", time.Now()))
-		var going []catalog.Displacement
-		for _, ids := range made {
-			for i := range hosts * (nights - kept) { // A policy goes host by host.
-				host, night := i/(nights-kept), i%(nights-kept)
-				going = append(going, catalog.Displacement{ID: ids[night*hosts+host], Successor: ids[(nights-kept)*hosts+host]})
-			}
-		}
+		going := playToExpire(b, m)
 		b.StartTimer()
 
-		began := time.Now()
-		defer profile(b)()
+		var work sync.WaitGroup
+		began, stopProfile := time.Now(), profile(b)
 		freed, end := context.WithCancel(b.Context())
-		work.Go(func() { slowest(freed, b, "ms/commit", func() { first.Commit("local", time.Now()) }) })
-		if err := consensus.InParts(b.Context(), first.Leader().Group, &consensus.Bulk{Least: 100, Most: 200}, going, func(ctx context.Context, part []catalog.Displacement) error {
-			_, err := displaceCommand(first.Catalog).Propose(ctx, first.Leader().Group, &part)
-			return err
-		}); err != nil {
-			b.Fatal(err)
-		}
-		for _, s := range m.Sites {
-			for left := true; left; time.Sleep(10 * time.Millisecond) {
-				s.View(func(r kv.Reader) {
-					left = s.Catalog.Snapshots.Freed() < uint64(len(going)) || s.Catalog.Snapshots.Counts(r).Trashed > 0
-				})
-			}
-		}
+		work.Go(func() { slowest(freed, b, "ms/commit", func() { m.Sites[0].Commit("local", time.Now()) }) })
+		expireAll(b, m, going)
 		b.ReportMetric(float64(len(going))/time.Since(began).Seconds(), "freed/s")
 		end()
 		work.Wait()
+		stopProfile()
+	}
+}
+
+// BenchmarkReplay times how long a site that has lost everything takes to read such a history.
+func BenchmarkReplay(b *testing.B) {
+	m := startExpiring(b)
+	wiped := m.Sites[3]
+	for b.Loop() {
+		b.StopTimer()
+		expireAll(b, m, playToExpire(b, m))
+		last := m.Sites[0].Commit("newest", time.Now())
+		for i := range wiped.Nodes {
+			wiped.Wipe(i)
+		}
+		time.Sleep(2 * time.Second) // The others' compactions end.
+		stopProfile, used := profile(b), processorTime()
+		b.StartTimer()
+
+		began, snapshots := time.Now(), float64(14**returnHosts)
+		for i := range wiped.Nodes {
+			wiped.Restart(i)
+		}
+		awaitSnapshot(wiped, last)
+		stopProfile()
+		b.ReportMetric(snapshots/time.Since(began).Seconds(), "snapshots/s")
+		b.ReportMetric(float64((processorTime()-used).Microseconds())/snapshots, "µs/snapshot")
 	}
 }
