@@ -103,9 +103,7 @@ func (b *backlogs) moves(from string) (moves bool) {
 func (g *Gossip) takeBacklog(ctx context.Context, from string, request *Request) (reply *Reply, err error) {
 	b, q := g.backlogs, &queued{from: from, batch: request.Batch, aboard: make(chan struct{}, 1)}
 	b.tally.note(func(t *taken) { t.batches, t.offered = t.batches+1, t.offered+len(q.batch.Steps) })
-	if !b.trailers.has(from) { // Its records will probably come from another site.
-		g.verify(ctx, q)
-	}
+	g.verify(ctx, q)
 	b.withLine(from, func(l *line) { l.waiting = append(l.waiting, q) })
 	defer b.withLine(from, func(l *line) { l.remove(q) })
 
