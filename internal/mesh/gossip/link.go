@@ -31,7 +31,7 @@ type Reply struct {
 	Taken bool `cbor:"2,keyasint,omitzero"`
 	// Known are the sites whose records in the batch were all duplicates.
 	Known []string `cbor:"3,keyasint,omitzero"`
-	// Redundant means that most of the batch had come from another site already.
+	// Redundant means that most of the batch had come from another site already. After a pull, the sender sets it for Pulled.
 	Redundant bool `cbor:"4,keyasint,omitzero"`
 	// Problem is why a record was refused.
 	Problem string        `cbor:"5,keyasint,omitzero"`
@@ -370,6 +370,8 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 	l.stillLagging(r, now)
 	l.fold()
 	switch {
+	case x.Request.Pull != nil && reply.Redundant:
+		l.laggingSince = now.Add(heartbeat) // A backlog is coming, and has yet to reach some log.
 	case x.Request.Pull != nil && reply.Pulled != nil && reply.Problem == "":
 		l.laggingSince = time.Time{} // There may be more, and no one else is sending it.
 	case restarted && ledger.Short(r, record.Vector{l.at.Log: 1}) > 0:
@@ -383,9 +385,10 @@ func (l *Link) weigh(x *Exchange, reply *Reply) {
 	switch {
 	case !l.relayAll || !l.backlog:
 		l.merit = 0
+	case x.size == 0:
 	case reply.Redundant:
 		l.merit = max(l.merit-2, -1)
-	case reply.Taken && x.size > 0:
+	case reply.Taken:
 		l.merit = min(l.merit+1, 2*maxInFlight)
 	}
 	l.redundant = l.merit < 0

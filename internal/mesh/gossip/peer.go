@@ -323,6 +323,7 @@ func (p *peer) exchange(ctx context.Context, way route, x *Exchange, timeout tim
 		if !errors.As(err, new(tooSlow)) { // That is no fault of the link, and the next pull brings the records again.
 			done.err = err
 		}
+		done.reply.Redundant = err == nil && taken.Redundant
 		if err == nil && taken.Problem != "" {
 			done.reply.Problem = "its records are refused here: " + taken.Problem
 		}
