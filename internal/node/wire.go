@@ -103,7 +103,8 @@ func (n *node) wire() error {
 	// Their upkeep.
 	collector := collect.New(parts.Store, collect.Config{
 		Group: group, Catalog: cat, Mux: mux, Client: n.client, Log: log,
-		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, PauseRecords: links.Pause, InContact: links.InContact,
+		FetchManifest: replicator.FetchManifest, FetchManifests: replicator.FetchManifests,
+		Release: trash.ReleaseNow, PauseRecords: links.Pause, InContact: links.InContact,
 		Unsealed: parts.Buckets.Journal.Roots, DropParts: parts.Buckets.Journal.DropParts,
 	})
 	n.run(collector.Run)

@@ -44,11 +44,14 @@ type chain struct {
 	next chunk.Name
 }
 
+// mayBatch reports whether all nodes and sites know batches.
+func mayBatch(r kv.Reader) bool { return formats.BetweenSites(r) >= 7 }
+
 // startBatches needs the director's mutex.
 func (d *director) startBatches() {
 	most := 0
 	d.Group.Look(func(r kv.Reader) {
-		if formats.BetweenSites(r) >= 7 && !d.full {
+		if mayBatch(r) && !d.full {
 			most = min(batchesPerNode*len(consensus.MembersOf(r)), mostBatches)
 		}
 	})
@@ -109,11 +112,12 @@ func (b *batchFetch) chains() (chains []chain) {
 	for _, run := range b.Runs {
 		b.Group.Look(func(r kv.Reader) {
 			var lacked []catalog.Entry
+			lookup := b.Catalog.Snapshots.Lookups(r)
 			for _, t := range run {
 				if _, ended := b.outcomes[t.ID]; ended {
 					continue
 				}
-				switch e, _ := b.Catalog.Snapshots.Lookup(r, t.ID); {
+				switch e, _ := lookup(t.ID); {
 				case e.Listed():
 					b.outcomes[t.ID] = schedule.Over
 				case !e.Fetched():

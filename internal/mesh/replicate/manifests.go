@@ -73,7 +73,7 @@ func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*planResult, 
 		return wan.Fetch(ctx, p.Link, wan.Transfer{Turn: o.From.Turn, Avoided: &o.Avoided, Patience: o.Patience}, getPlan, &o.Request)
 	})
 	if err == nil {
-		err = page.validate()
+		err = page.validate(o.Request.Chains != nil)
 	}
 	if err != nil {
 		return &planResult{Failure: &failure{err.Error()}, Avoided: o.Avoided}, nil
@@ -82,8 +82,8 @@ func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*planResult, 
 }
 
 // validate checks a page that came from another site.
-func (p *planReply) validate() error {
-	if len(p.Wants) == 0 || p.Body != nil && len(p.Wants) > 1 || p.Data < 0 || p.Skip < 0 {
+func (p *planReply) validate(mayBeEmpty bool) error {
+	if len(p.Wants) == 0 && !mayBeEmpty || p.Body != nil && len(p.Wants) != 1 || p.Data < 0 || p.Skip < 0 {
 		return rpc.Errorf(rpc.Invalid, "a plan's parts don't fit together")
 	}
 	for _, w := range p.Wants {
@@ -142,7 +142,7 @@ func (r *Replicator) FetchManifest(ctx context.Context, id, previous record.ID) 
 			return errNoManifest
 		}
 		asked = absent
-		if err := d.runErrand(ctx, &v, absent); err != nil {
+		if err := d.runErrand(ctx, v.ID, v.Holders, v.planOf(absent)); err != nil {
 			return err
 		}
 	}
@@ -163,10 +163,10 @@ func (r *Replicator) firstAbsent(ctx context.Context, base, root chunk.Name) (ab
 	return absent, err
 }
 
-// runErrand returns when the nodes from absent on have arrived, or have been given up.
-func (d *director) runErrand(ctx context.Context, v *view, absent chunk.Name) error {
+// runErrand returns when the nodes of a plan have arrived, or have been given up.
+func (d *director) runErrand(ctx context.Context, id record.ID, holders []string, plan schedule.Plan) error {
 	d.mu.Lock()
-	t, done := d.queue.Errand(v.ID, v.Holders, v.planOf(absent))
+	t, done := d.queue.Errand(id, holders, plan)
 	d.mu.Unlock()
 	wait.Wake(d.wake)
 	select {

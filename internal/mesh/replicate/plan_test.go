@@ -45,7 +45,7 @@ func FuzzPlan(f *testing.F) {
 		if cbor.Unmarshal(encoded, &page) != nil {
 			return
 		}
-		err := page.validate()
+		err := page.validate(false)
 		if err == nil {
 			w := page.answerTo(schedule.Plan{}).Wants[0]
 			var blocks []block.Block

@@ -14,7 +14,8 @@ import (
 
 const (
 	// A plan of chains gives up a chain at a tree that differs by over treeNodes, and all further chains at chainNodes in all.
-	treeNodes, chainNodes = 1 << 10, 1 << 13
+	// It also does once it has given up mostGivenUp.
+	treeNodes, chainNodes, mostGivenUp = 1 << 10, 1 << 13, 32
 	// maxPlansBody is the size up to which the nodes come with it.
 	maxPlansBody = segmentSize / 2
 	// chainPlanners is how many plans of single snapshots it counts for.
@@ -23,7 +24,7 @@ const (
 
 var errEnoughNodes = errors.New("the chains differ by too much for one plan")
 
-// planChains sends one plan for the manifests of many snapshots. It ends a chain at one that it can't or may not serve.
+// planChains sends one plan for the manifests of many snapshots. It ends a chain at one that it can't or may not serve, so it may be empty.
 func (r *Replicator) planChains(ctx context.Context, asked []schedule.Chain) (*planReply, error) {
 	began, count := time.Now(), 0
 	for _, c := range asked {
@@ -47,9 +48,6 @@ func (r *Replicator) planChains(ctx context.Context, asked []schedule.Chain) (*p
 	nodes, err := r.differingNodes(ctx, chains, asked)
 	if err != nil {
 		return nil, err
-	}
-	if len(nodes) == 0 {
-		return nil, rpc.Errorf(rpc.NotFound, "site %s can plan none of those snapshots with others", r.site)
 	}
 	p := &planner{Replicator: r, page: &planReply{}}
 	for len(nodes) > 0 && err == nil {
@@ -90,14 +88,16 @@ func (r *Replicator) servable(ctx context.Context, asked []schedule.Chain) (chai
 func (r *Replicator) differingNodes(ctx context.Context, chains []manifest.Chain, asked []schedule.Chain) (nodes []manifest.Item, _ error) {
 	var ofTree []manifest.Item
 	var broken []record.ID
-	coming, compared := lineage{}, make([]int, len(chains))
+	coming, compared, givenUp := lineage{}, make([]int, len(chains)), 0
 	err := manifest.DiffChains(ctx, r.Store.Current.Nodes(), chains, manifest.ChainVisitor{
 		Item: func(chain int, item manifest.Item) error {
 			if item.Absent {
 				broken = append(broken, asked[chain].Snapshots[compared[chain]])
 			}
 			if item.Absent || item.Node && len(ofTree) == treeNodes {
-				ofTree = nil
+				if ofTree, givenUp = nil, givenUp+1; givenUp == mostGivenUp {
+					return errEnoughNodes
+				}
 				return manifest.ErrEndChain
 			}
 			if item.Node {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +13,11 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
+	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -47,6 +52,52 @@ func TestASiteCollectsByItselfBehindABacklogThatTakesLongToName(t *testing.T) {
 		time.Sleep(90 * time.Second)
 		if kept, left := a.stored(reused), a.stored(garbage); kept != len(reused) || left > 0 {
 			t.Errorf("%d chunks that the backlog needs are left, and %d of garbage: %+v", kept, left, a.leader().Last())
+		}
+	})
+}
+
+// One manifest does not come in any batch, as if it were too large.
+func TestTheManifestsOfABacklogComeInBatches(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const hosts, nights = 50, 12
+		m, sites := start(t, options{sites: 2})
+		a, b, reused, garbage := sites[0], sites[1], fresh(nights), fresh(8)
+		a.write(slices.Concat(reused, garbage))
+		a.Eventually("format 7", func() (on bool) {
+			a.View(func(r kv.Reader) { on = formats.BetweenSites(r) >= 7 })
+			return on
+		})
+		m.Cut(a.Site.Site, b.Site.Site)
+		var all []*snapshot
+		for night := range nights {
+			for host := range hosts { // Only one night's snapshots refer to each of the reused chunks.
+				snap := treeOf(reused[night:][:1], []chunk.Chunk{{Data: fmt.Append(nil, host, night)}})
+				snap.Host = fmt.Sprint("host", host)
+				all = append(all, b.Save(snap))
+			}
+		}
+		large, leader := all[5*hosts].ID, a.leader()
+		leader.FetchManifests = func(ctx context.Context, runs []elsewhere.Run) []int {
+			if i := slices.IndexFunc(runs, func(r elsewhere.Run) bool { return slices.Contains(r.IDs, large) }); i >= 0 {
+				return slices.Insert(a.Lead().Replicator.FetchManifests(ctx, slices.Delete(slices.Clone(runs), i, i+1)), i, 0)
+			}
+			return a.Lead().Replicator.FetchManifests(ctx, runs)
+		}
+		var plans atomic.Int64
+		a.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+			if call.Path == planPath {
+				plans.Add(1)
+			}
+			return meshtest.Refuse(settlePath)(ctx, call, handle) // No data comes.
+		})
+		m.Heal()
+		a.awaitPending(all[len(all)-1])
+		got := a.gc()
+		if kept, left := a.stored(reused), a.stored(garbage); kept != len(reused) || left > 0 || len(got.Blocked) > 0 {
+			t.Errorf("%d chunks that the backlog needs are left, and %d of garbage: %+v", kept, left, got)
+		}
+		if plans.Load() > hosts*nights/8 {
+			t.Errorf("%d manifests took %d plans", len(all), plans.Load())
 		}
 	})
 }

@@ -40,6 +40,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -58,6 +59,8 @@ type Config struct {
 	Release func(ctx context.Context, withOthers bool) ([]api.Holdback, error)
 	// FetchManifest stores the manifest of an unlisted snapshot. Unless previous is zero, it has just stored that similar one. The leader calls it.
 	FetchManifest func(ctx context.Context, id, previous record.ID) error
+	// FetchManifests, unless nil, is tried first, on many at once. It returns how many at the beginning of each run are stored.
+	FetchManifests func(context.Context, []elsewhere.Run) []int
 	// InContact, if set, reports whether the leader is in contact with another site.
 	InContact func(site string) bool
 	// PauseRecords has the site take no records from other sites until resume is called, and for limit at most.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -14,16 +15,21 @@ import (
 // Snapshots on their way are roots, so a collection needs their manifests. Those are about a thousandth of their
 // data, and the leader fetches them ahead of it, however many there are. See journal/collecting-behind-a-backlog.md.
 
-// manifestLanes is how many manifests are fetched at once, to hide the WAN's round trips.
-const manifestLanes = 64
+const (
+	// manifestLanes is how many manifests are fetched alone at once, and batchLanes how many batches, to hide the WAN's round trips.
+	manifestLanes, batchLanes = 64, 8
+	// Batches grow from leastBatch to mostBatch manifests while they take under batchTime, so that a collection sees some keep coming.
+	leastBatch, mostBatch, batchTime = 8, 256, fetchPatience / 3
+)
 
 // fetcher gets the manifests that collections ask for. It goes on when they stop waiting, for as long as this node leads.
 type fetcher struct {
-	wake chan struct{}
+	wakeBatches, wakeAlone chan struct{}
 
 	mu sync.Mutex
-	// runs wait for a lane. In each, a manifest is fetched as its difference from the one before.
-	runs [][]record.ID
+	// runs wait for a batch, which has up to batchSize manifests. Those in alone have got nothing from theirs.
+	runs, alone []elsewhere.Run
+	batchSize   int
 	// wanted has the snapshots that wait or are under way.
 	wanted map[record.ID]bool
 	// arrived is when a manifest last came, and progress is closed when the next fetch ends.
@@ -32,33 +38,86 @@ type fetcher struct {
 }
 
 func newFetcher() *fetcher {
-	return &fetcher{wake: make(chan struct{}, 1), wanted: map[record.ID]bool{}, progress: make(chan struct{})}
+	return &fetcher{
+		wakeBatches: make(chan struct{}, 1), wakeAlone: make(chan struct{}, 1), batchSize: leastBatch,
+		wanted: map[record.ID]bool{}, progress: make(chan struct{}),
+	}
 }
 
 // fetchManifests works off what is asked of a fetcher, until ctx ends.
 func (c *Collector) fetchManifests(ctx context.Context, f *fetcher) {
-	var lanes sync.WaitGroup
-	defer lanes.Wait()
-	free := make(chan struct{}, manifestLanes)
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	batches.Go(func() {
+		workOff(ctx, batchLanes, f.wakeBatches, f.nextBatch, func(runs []elsewhere.Run) { c.fetchBatch(ctx, f, runs) })
+	})
+	workOff(ctx, manifestLanes, f.wakeAlone, f.nextAlone, func(runs []elsewhere.Run) {
+		previous := runs[0].Previous
+		for _, id := range runs[0].IDs {
+			came := ctx.Err() == nil && c.fetchManifest(ctx, id, previous)
+			if previous = (record.ID{}); came {
+				previous = id
+			}
+			f.end(came, id)
+		}
+	})
+}
+
+// workOff does what next returns, on so many lanes, until ctx ends.
+func workOff(ctx context.Context, lanes int, wake chan struct{}, next func() []elsewhere.Run, do func([]elsewhere.Run)) {
+	var working sync.WaitGroup
+	defer working.Wait()
+	busy := make(chan struct{}, lanes)
 	for ctx.Err() == nil {
-		run := f.next()
-		if run == nil {
-			wait.Nap(ctx, time.Hour, f.wake)
+		busy <- struct{}{}
+		runs := next()
+		if runs == nil {
+			<-busy
+			wait.Nap(ctx, time.Hour, wake)
 			continue
 		}
-		free <- struct{}{}
-		lanes.Go(func() {
-			defer func() { <-free }()
-			var previous record.ID
-			for _, id := range run {
-				came := ctx.Err() == nil && c.fetchManifest(ctx, id, previous)
-				if previous = (record.ID{}); came {
-					previous = id
-				}
-				f.end(id, came)
-			}
+		working.Go(func() {
+			defer func() { <-busy }()
+			do(runs)
 		})
 	}
+}
+
+// fetchBatch fetches the beginnings of runs together, and has their rests wait again.
+func (c *Collector) fetchBatch(ctx context.Context, f *fetcher, runs []elsewhere.Run) {
+	f.mu.Lock()
+	size := f.batchSize
+	f.mu.Unlock()
+	beginnings := runs
+	if first := runs[0]; len(runs) == 1 {
+		beginnings = []elsewhere.Run{{Previous: first.Previous, IDs: first.IDs[:min(len(first.IDs), size)]}}
+	}
+	began, came := time.Now(), make([]int, len(runs))
+	if c.FetchManifests != nil && !c.needsRoom() {
+		ctx, stop := wait.Unless(ctx, time.Second, c.needsRoom)
+		came = c.FetchManifests(ctx, beginnings)
+		stop()
+	}
+	for i, run := range runs {
+		f.end(true, run.IDs[:came[i]]...)
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(began) > batchTime {
+		f.batchSize = max(size/2, leastBatch)
+	} else if slices.Max(came) > 0 {
+		f.batchSize = min(2*size, mostBatch)
+	}
+	for i, run := range runs {
+		if n := came[i]; n == 0 {
+			f.alone = append(f.alone, run)
+		} else if n < len(run.IDs) {
+			f.runs = append(f.runs, elsewhere.Run{Previous: run.IDs[n-1], IDs: run.IDs[n:]})
+		}
+	}
+	wait.Wake(f.wakeAlone)
+	wait.Wake(f.wakeBatches)
 }
 
 // fetchManifest gives up once the site is short of room. Collection then reads the manifest without storing it.
@@ -75,20 +134,33 @@ func (c *Collector) fetchManifest(ctx context.Context, id, previous record.ID) b
 	return err == nil
 }
 
-func (f *fetcher) next() (run []record.ID) {
+// nextBatch returns as many runs as fit into one, or a single longer one.
+func (f *fetcher) nextBatch() (runs []elsewhere.Run) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.runs) > 0 {
-		run, f.runs = f.runs[0], f.runs[1:]
+	for count := 0; len(f.runs) > 0 && (count == 0 || count+len(f.runs[0].IDs) <= f.batchSize); f.runs = f.runs[1:] {
+		runs, count = append(runs, f.runs[0]), count+len(f.runs[0].IDs)
 	}
-	return run
+	return runs
 }
 
-func (f *fetcher) end(id record.ID, came bool) {
+// nextAlone returns one run, or nil.
+func (f *fetcher) nextAlone() (runs []elsewhere.Run) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if delete(f.wanted, id); came {
-		f.arrived = time.Now()
+	if len(f.alone) > 0 {
+		runs, f.alone = f.alone[:1], f.alone[1:]
+	}
+	return runs
+}
+
+func (f *fetcher) end(came bool, ids ...record.ID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, id := range ids {
+		if delete(f.wanted, id); came {
+			f.arrived = time.Now()
+		}
 	}
 	close(f.progress)
 	f.progress = make(chan struct{})
@@ -105,12 +177,12 @@ func (f *fetcher) ask(roots []treewalk.Root, previous map[record.ID]record.ID) {
 		}
 		place, follows := endingIn[previous[root.ID]]
 		delete(endingIn, previous[root.ID])
-		if !follows || len(f.runs[place]) == longest {
-			place, f.runs = len(f.runs), append(f.runs, nil)
+		if !follows || len(f.runs[place].IDs) == longest {
+			place, f.runs = len(f.runs), append(f.runs, elsewhere.Run{})
 		}
-		f.wanted[root.ID], endingIn[root.ID], f.runs[place] = true, place, append(f.runs[place], root.ID)
+		f.wanted[root.ID], endingIn[root.ID], f.runs[place].IDs = true, place, append(f.runs[place].IDs, root.ID)
 	}
-	wait.Wake(f.wake)
+	wait.Wake(f.wakeBatches)
 }
 
 // status returns the roots without those at their end that are no longer wanted.

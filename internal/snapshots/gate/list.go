@@ -98,8 +98,9 @@ func (g *Gate) listingOf(c ProvenChain) (l listing, host string, err error) {
 	}
 	hosts := map[string]bool{}
 	g.group.Look(func(r kv.Reader) {
+		lookup := g.rules.Catalog.Snapshots.Lookups(r)
 		for _, id := range c.IDs {
-			if e, _ := g.rules.Catalog.Snapshots.Lookup(r, id); e.ID == id {
+			if e, _ := lookup(id); e.ID == id {
 				host, hosts[e.Snapshot.Host] = e.Snapshot.Host, true
 			}
 		}
