@@ -23,19 +23,14 @@ func (d *director) followUnread() {
 
 func (d *director) noteUnread() {
 	contacts, lags := d.Gossip.Contacts(), map[string]schedule.Lag{}
-	d.Group.Look(func(r kv.Reader) {
-		for site, unread := range unreadByAuthor(r, contacts) {
-			lags[site] = schedule.Lag{Unread: unread}
-		}
-		for _, c := range contacts {
-			lag := lags[c.Site]
-			for log, seq := range c.Has {
-				head := ledger.HeadOf(r, log).Seq
-				lag.Unsent += head - min(head, seq)
-			}
-			lags[c.Site] = lag
-		}
-	})
+	var unread map[string]uint64
+	d.Group.Look(func(r kv.Reader) { unread = unreadByAuthor(r, contacts) })
+	for site, records := range unread {
+		lags[site] = schedule.Lag{Unread: records}
+	}
+	for _, c := range contacts {
+		lags[c.Site] = schedule.Lag{Unread: unread[c.Site], Unsent: c.Lacks}
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now, c := time.Now(), &d.catchUp

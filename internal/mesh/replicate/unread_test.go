@@ -56,7 +56,7 @@ func testRecordsComeFirst(t *testing.T, silent bool) {
 	returned.Eventually("the first records", func() bool { return heardOf() > 0 })
 	stopped.Store(silent)
 	returned.Eventually("the first plan", asked.Load)
-	if heard := heardOf(); heard < hosts*nights*9/10 != silent {
+	if heard := heardOf(); heard < hosts*nights*3/4 != silent {
 		t.Errorf("it asked for a plan when it had heard of %d of %d snapshots", heard, hosts*nights)
 	}
 }

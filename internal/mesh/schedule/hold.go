@@ -12,7 +12,7 @@ import (
 
 const (
 	// A hold begins when over farBehind records are unread, and ends when nearlyLevel or fewer are.
-	farBehind, nearlyLevel = 2048, 128
+	farBehind, nearlyLevel = 2048, 512
 	// It pauses while their number has not fallen for holdStall.
 	holdStall = 10 * time.Second
 	// It lasts for longestHold in all, until as long has gone without it.
