@@ -37,6 +37,8 @@ type PollRequest struct {
 	Hold time.Duration
 	// Leaving says that the agent is stopping.
 	Leaving bool `cbor:",omitzero"`
+	// TakesUnions says that it takes a job of over MaxJobBytes, as two disputed versions may make.
+	TakesUnions bool `cbor:",omitzero"`
 	// Jobs are those that it has, without their Encoded, and those that it has dropped lately.
 	Jobs []AgentJob
 	// Asks are those that it has taken lately.
@@ -54,6 +56,8 @@ type AgentJob struct {
 	Sum uint64
 	// Encoded is a CentralJob in CBOR, so that an agent can refuse one with a field that it does not know.
 	Encoded []byte `cbor:",omitzero"`
+	// Age, in a poll, is how long the agent has had this state, or zero if it does not know.
+	Age time.Duration `cbor:",omitzero" json:"-"`
 }
 
 // AgentRun is a Run as its agent tells it. Ages are counted back from the poll, so that clocks need not agree.

@@ -57,6 +57,8 @@ type FailureRequest struct {
 	Saved record.ID     `cbor:"Saved?,omitzero" format:"6"`
 	// Ago is how long it has been since the failure, which no site could be told at once.
 	Ago time.Duration `cbor:"Ago?,omitzero" format:"7"`
+	// Key, unless zero, is the same each time that this failure is told.
+	Key record.Key `cbor:"Key?,omitzero" format:"7"`
 }
 
 // MaxFailureMessage is the most bytes of a message that a site keeps.

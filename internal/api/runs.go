@@ -68,6 +68,8 @@ type Run struct {
 	Progress RunProgress `json:"progress,omitzero" cbor:",omitzero"`
 	// Sealed takes the place of the Message on a site's disks.
 	Sealed redact.Sealed `json:"-" cbor:",omitzero" format:"7"`
+	// Failure is the FailureRequest.Key of a failed run.
+	Failure record.Key `json:"-" cbor:",omitzero" format:"7"`
 	// Agent tells apart the runs that one Ask has started on the copies of a host.
 	Agent record.Key `json:"-" cbor:",omitzero"`
 }

@@ -166,6 +166,7 @@ func (a *app) reportFailure(ctx context.Context, job *backupJob, failure error) 
 	sites, _ := a.loaded.Choose(a.siteName) // There are none if the name is wrong.
 	req := &api.FailureRequest{
 		Host: host, Dataset: job.dataset, Job: job.promptIdentity(), Cause: causeOf(ctx, flags, failure), Message: api.FailureMessage(failure.Error()),
+		Key: record.NewKey(),
 	}
 	if req.Saved = job.saved; !job.began.IsZero() {
 		req.Took = time.Since(job.began)

@@ -10,4 +10,4 @@
 
 **Test:** `TestAnAgentTakesBothOfTwoLongVersions`.
 
-**Cost:** An agent of 0.6 refuses such a union, keeps its earlier version, and reports that as a failure.
+**Cost:** An agent of 0.6 [still gets one version](long-disputed-job-never-runs-on-an-older-agent.md).

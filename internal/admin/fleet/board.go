@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +41,8 @@ type board struct {
 	// asks are for patterns of hosts, the oldest first. One for a single name is with its host.
 	asks   []ask
 	asking int
+	// posted has the time of each ask that waits.
+	posted map[record.Key]time.Time
 	// waitingPolls counts those of all hosts.
 	waitingPolls int
 }
@@ -92,7 +95,9 @@ type ask struct {
 	at       time.Time
 }
 
-func (b *board) init() { b.book, b.hosts = new(jobs.Book), map[string]*host{} }
+func (b *board) init() {
+	b.book, b.hosts, b.posted = new(jobs.Book), map[string]*host{}, map[record.Key]time.Time{}
+}
 
 // with calls change with what is known of a host.
 func (b *board) with(name string, change func(*host)) {
@@ -206,6 +211,7 @@ func (b *board) post(a ask, names []string) bool {
 		return false
 	}
 	b.asking += len(names) + 1
+	b.posted[a.Key] = a.at
 	for _, name := range names {
 		h := b.host(name)
 		h.asks = append(h.asks, ask{Ask: a.Ask, revision: a.revision, at: a.at})
@@ -222,6 +228,13 @@ func (b *board) post(a ask, names []string) bool {
 	return true
 }
 
+func (b *board) hasPosted(key record.Key) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, posted := b.posted[key]
+	return posted
+}
+
 // waiting returns the jobs, and the asks that may be for a host, unless its poll has been replaced.
 func (b *board) waiting(name string, p *parked) (book *jobs.Book, asks []ask, replaced bool) {
 	b.mu.Lock()
@@ -235,6 +248,7 @@ func (b *board) forget(r kv.Reader) {
 	defer b.mu.Unlock()
 	over := func(a ask) bool { return time.Since(a.at) > api.AskLife }
 	b.asks = slices.DeleteFunc(b.asks, over)
+	maps.DeleteFunc(b.posted, func(_ record.Key, at time.Time) bool { return time.Since(at) > 2*api.AskLife })
 	b.asking = len(b.asks)
 	for name, h := range b.hosts {
 		h.asks = slices.DeleteFunc(h.asks, over)

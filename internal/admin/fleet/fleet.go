@@ -2,6 +2,7 @@
 //
 //   - An agent polls one node, which alone knows what runs there. That is in memory, and the next poll brings it all again.
 //   - A request to run a job goes to every node of every site, since the agent may be at any, and waits there for [api.AskLife].
+//     Each site also stores it, for a node that restarts meanwhile.
 //   - A question about runs or hosts goes to every node too. Saved runs come from the catalog, and failed ones from the site that was told.
 package fleet
 
@@ -62,6 +63,9 @@ type Service struct {
 	// level is a time at which no site had a record that this node lacks now. behind wakes the loop that finds a later one.
 	level  atomic.Pointer[time.Time]
 	behind chan struct{}
+	// clocksAhead has how far each other site's clock was ahead of this one's. needsClocks wakes the loop that renews it.
+	clocksAhead atomic.Pointer[map[string]time.Duration]
+	needsClocks chan struct{}
 
 	mu       sync.Mutex
 	book     *jobs.Book
@@ -75,6 +79,8 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{Config: config, polled: make(chan struct{}, 1), behind: make(chan struct{}, 1), clients: map[string]*rpc.Client{}}
 	s.board.init()
+	s.clocksAhead.Store(new(map[string]time.Duration))
+	s.needsClocks = make(chan struct{}, 1)
 	api.Poll.Handle(s.Mux, s.poll)
 	api.SetJob.Handle(s.Mux, gossip.Changing(s.Gossip, gossip.WithCatalog(s.Gossip, func(ctx context.Context, req *api.SetJobRequest) (*rpc.Empty, error) {
 		return s.edit(ctx, jobs.Set, req.CentralJob)
@@ -200,6 +206,7 @@ func (s *Service) Run(ctx context.Context) {
 	var upkeep sync.WaitGroup
 	defer upkeep.Wait()
 	upkeep.Go(func() { s.drawLevel(ctx) })
+	upkeep.Go(func() { s.followClocks(ctx) })
 	upkeep.Go(func() {
 		for wait.Sleep(ctx, upkeepEvery) {
 			s.keepSightings(ctx)

@@ -19,6 +19,7 @@ import (
 const (
 	failedPrefix   = "j1" // + host: []api.Run, the oldest first
 	sightingPrefix = "j2" // + host: lastSeen
+	askPrefix      = "j3" // + time + key: keptAsk
 
 	// keptFailures is how many of a host's failed runs a site remembers.
 	keptFailures = 32
@@ -37,7 +38,10 @@ var addFailure = consensus.Command[api.Run, rpc.Empty]{Kind: "jobs.failed", Form
 func keepFailure(tx kv.Tx, _ consensus.Position, run *api.Run) (*rpc.Empty, error) {
 	key := []byte(failedPrefix + run.Host)
 	runs, _ := kv.Load[[]api.Run](tx, key)
-	if !slices.ContainsFunc(runs, func(old api.Run) bool { return old.Ended.Equal(run.Ended) && old.Dataset == run.Dataset }) {
+	same := func(old api.Run) bool {
+		return old.Ended.Equal(run.Ended) && old.Dataset == run.Dataset || !run.Failure.IsZero() && old.Failure == run.Failure
+	}
+	if !slices.ContainsFunc(runs, same) {
 		kv.Store(tx, key, append(runs[max(0, len(runs)+1-keptFailures):], *run))
 	}
 	return &rpc.Empty{}, nil
@@ -63,7 +67,7 @@ var keepSeen = consensus.Command[[]lastSeen, rpc.Empty]{Kind: "jobs.seen", Forma
 }}
 
 // Commands returns what the site's Raft group must know to apply.
-func Commands() []consensus.AnyCommand { return []consensus.AnyCommand{addFailure, keepSeen} }
+func Commands() []consensus.AnyCommand { return []consensus.AnyCommand{addFailure, keepSeen, addAsk} }
 
 // Began notes a backup that has begun at this node.
 func (s *Service) Began(ctx context.Context, req *api.BeginRequest) {
@@ -91,7 +95,7 @@ func (s *Service) Failed(ctx context.Context, report failures.Report) {
 	if allowed {
 		_, _ = addFailure.Propose(ctx, s.Group, &api.Run{ // The catalog's record stands in for one that is lost.
 			Host: report.Host, Dataset: report.Dataset, State: api.RunFailed, Message: string(report.Message), Sealed: report.Sealed,
-			Started: report.Time.Add(-max(0, report.Took)), Ended: report.Time, Snapshot: report.Saved,
+			Started: report.Time.Add(-max(0, report.Took)), Ended: report.Time, Snapshot: report.Saved, Failure: report.Key,
 		})
 	}
 }

@@ -161,11 +161,18 @@ func (s *Service) answer(ctx context.Context, q *inquiry) (*hearsay, error) {
 func (s *Service) askSite(ctx context.Context, q *inquiry) *hearsay {
 	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
+	kept := make(chan error, 1)
+	if q.Post {
+		go func() { kept <- s.keepAsk(ctx, q) }()
+	}
 	nodes := s.Group.Live()
 	heard := together(len(nodes), func(i int) (string, *hearsay) {
 		heard, _ := inquireNode.Call(ctx, s.Client, nodes[i].Addr, q)
 		return nodes[i].Name, heard
 	})
+	if q.Post && <-kept != nil {
+		heard.Unheard = append(heard.Unheard, "the leader of "+s.Catalog.Site)
+	}
 	if !q.Failed && !q.Stored {
 		return &heard
 	}
@@ -196,7 +203,7 @@ func (s *Service) askSite(ctx context.Context, q *inquiry) *hearsay {
 // answerAlone speaks for this node.
 func (s *Service) answerAlone(ctx context.Context, q *inquiry) (*hearsay, error) {
 	if q.Post {
-		if err := s.post(q); err != nil {
+		if err := s.post(askOf(q), 0); err != nil {
 			return nil, err
 		}
 	}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/admin/jobs"
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -26,11 +26,13 @@ func (s *Service) poll(ctx context.Context, req *api.PollRequest) (*api.PollResp
 	s.hideNames(rpc.Caller(ctx).Name, req.Runs)
 	wait.Wake(s.polled)
 	name, greets := rpc.Caller(ctx).Name, req.Hold <= 0 && !req.Leaving
+	asker := jobs.Agent{Host: name, TakesUnions: req.TakesUnions, Ago: s.agoFrom(clock.Now())}
 	if greets { // A new host's first answer must have its jobs.
 		if err := s.catchUp(ctx); err != nil {
 			return nil, err
 		}
 		s.current()
+		s.recallAsks()
 	}
 	p, unpark := s.board.park(name, req)
 	defer func() { unpark(ctx.Err() != nil) }()
@@ -56,7 +58,8 @@ func (s *Service) poll(ctx context.Context, req *api.PollRequest) (*api.PollResp
 			s.board.holdBack(name, p, held)
 			over.Reset(min(req.Hold, heldBackPoll))
 		}
-		if resp.Changed, resp.Dropped = book.News(name, s.counted(book, level, name, req.Jobs)); last || len(resp.Changed)+len(resp.Dropped)+len(resp.Asks) > 0 {
+		asker.Held = s.counted(book, level, name, req.Jobs)
+		if resp.Changed, resp.Dropped = book.News(asker); last || len(resp.Changed)+len(resp.Dropped)+len(resp.Asks) > 0 {
 			s.board.handOut(p, resp.Asks)
 			return resp, s.complete(ctx, book, req, resp)
 		}
@@ -159,20 +162,4 @@ func (s *Service) runJob(ctx context.Context, req *api.RunJobRequest) (*api.RunJ
 	latest := heard.latest()
 	absent := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return latest[host].connected() })
 	return &api.RunJobResponse{Hosts: hosts, Absent: absent, Unheard: heard.Unheard}, nil
-}
-
-// post is a node's part of runJob.
-func (s *Service) post(q *inquiry) error {
-	var names, patterns []string
-	for _, text := range q.Hosts {
-		if glob.HasMeta(text) {
-			patterns = append(patterns, text)
-		} else {
-			names = append(names, text)
-		}
-	}
-	if !s.board.post(ask{Ask: q.Ask, revision: q.Revision, hosts: jobs.Compile(patterns...), at: time.Now()}, names) {
-		return rpc.Errorf(rpc.Busy, "too many requests to run a job are waiting")
-	}
-	return nil
 }

@@ -53,7 +53,7 @@ func (s *Service) Runs(ctx context.Context, req *api.RunsRequest) (*api.RunsResp
 		}
 	}
 	matches := q.matcher()
-	told := heard.Failed
+	told := onceEach(heard.Failed)
 	for _, seen := range heard.latest() {
 		if matches(seen.Host) {
 			told = append(told, seen.runs(now, asked)...)
@@ -164,12 +164,23 @@ func (s *Service) standing(r kv.Reader, q *inquiry, now time.Time, told []api.Ru
 		for _, f := range all {
 			if !known[identity{host, f.Time.Unix()}] && (q.Since == 0 || now.Sub(f.Time) <= q.Since) {
 				runs = append(runs, api.Run{
-					Host: host, Dataset: f.Dataset, State: api.RunFailed, Started: f.Time, Ended: f.Time, Message: string(f.Message),
+					Host: host, Dataset: f.Dataset, State: api.RunFailed, Started: f.Time, Ended: f.Time, Message: string(f.Message), Failure: f.Told,
 				})
 			}
 		}
 	}
 	return runs
+}
+
+// onceEach keeps the first of the failures that have one key, since a host tells of one again if no answer has come.
+func onceEach(failed []api.Run) []api.Run {
+	seen := map[[2]string]bool{}
+	return slices.DeleteFunc(failed, func(run api.Run) bool {
+		key := [2]string{run.Host, string(run.Failure[:])}
+		repeats := seen[key]
+		seen[key] = !run.Failure.IsZero()
+		return repeats
+	})
 }
 
 // joinSaved lists a run that has saved its snapshot only once, if it has then failed or its hook after still runs.

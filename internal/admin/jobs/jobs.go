@@ -2,12 +2,12 @@
 //
 //   - Of two changes that sites made while they were apart, both stay in force until a later one replaces them. A host then saves what either names.
 //   - Each change raises the job's revision. A site tells an agent nothing about a job of which the agent has a later revision,
-//     so one that is behind, empty or rolled back can neither take a job away nor bring an old one back. Package fleet finds the revisions that were lost.
+//     unless the job was changed after the agent got that.
+//     So a site that is behind, empty or rolled back can neither take a job away nor bring an old one back. Package fleet finds the revisions that were lost.
 package jobs
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -53,6 +53,8 @@ type job struct {
 	change
 	// wider is the change's Wider, opened.
 	wider *api.CentralJob
+	// changedAt has the time of each site's last change, by that site's clock.
+	changedAt map[string]time.Time
 }
 
 type version struct {
@@ -82,13 +84,16 @@ func (all Patterns) Match(host string) bool {
 func Load(c *catalog.Catalog, r kv.Reader) *Book {
 	b := &Book{jobs: map[string]*job{}}
 	of := func(name string) *job {
-		b.jobs[name] = cmp.Or(b.jobs[name], new(job))
+		b.jobs[name] = cmp.Or(b.jobs[name], &job{changedAt: map[string]time.Time{}})
 		return b.jobs[name]
 	}
 	for s := range settings.All(r, changeTopic) {
-		name, _, _ := strings.Cut(s.Key, "/")
+		name, site, _ := strings.Cut(s.Key, "/")
 		var last change
-		if kv.Unmarshal(s.Value, &last) != nil || last.Revision <= of(name).Revision {
+		if kv.Unmarshal(s.Value, &last) != nil {
+			continue
+		}
+		if of(name).changedAt[site] = last.Time; last.Revision <= of(name).Revision {
 			continue
 		}
 		of(name).change, of(name).wider = last, nil
@@ -160,7 +165,10 @@ func (b *Book) Of(host string) (all []api.CentralJob) {
 	return all
 }
 
-func (b *Book) version(host, name string) (found *version) {
+func (b *Book) version(host, name string) *version { return b.merged(host, name, true) }
+
+// merged returns a host's versions of a job in one. Without unions, one that would be too long for an operator to set gives way to one version.
+func (b *Book) merged(host, name string, unions bool) (found *version) {
 	j := b.jobs[name]
 	for i := 0; j != nil && i < len(j.versions); i++ {
 		switch v := &j.versions[i]; {
@@ -169,6 +177,9 @@ func (b *Book) version(host, name string) (found *version) {
 			found = v
 		default:
 			both := merge(found.CentralJob, v.CentralJob)
+			if !unions && both.Check() != nil {
+				both, _ = byRank(found.CentralJob, v.CentralJob)
+			}
 			found = &version{CentralJob: both, agent: forAgent(both, j.Revision)}
 		}
 	}
@@ -178,9 +189,7 @@ func (b *Book) version(host, name string) (found *version) {
 // merge returns a job that saves what either of two versions does, as often as either does. If they get their data in different
 // ways no job can, and one that runs is taken.
 func merge(a, b api.CentralJob) api.CentralJob {
-	if a.Paused && !b.Paused || a.Paused == b.Paused && oftener(&b, &a) {
-		a, b = b, a
-	}
+	a, b = byRank(a, b)
 	both := a
 	both.Hosts = union(a.Hosts, b.Hosts)
 	if a.FromHook+b.FromHook != "" || a.Libvirt != b.Libvirt || a.Before != b.Before || !slices.Equal(a.MapPaths, b.MapPaths) {
@@ -198,6 +207,14 @@ func merge(a, b api.CentralJob) api.CentralJob {
 	return both
 }
 
+// byRank puts first the version that runs, or runs oftener.
+func byRank(a, b api.CentralJob) (first, second api.CentralJob) {
+	if a.Paused && !b.Paused || a.Paused == b.Paused && oftener(&b, &a) {
+		return b, a
+	}
+	return a, b
+}
+
 func takesBack(pattern string) bool { return strings.HasPrefix(pattern, "!") }
 
 func oftener(a, b *api.CentralJob) bool {
@@ -208,29 +225,6 @@ func union(a, b []string) []string { return slices.Concat(a, without(b, a)) }
 
 func without(a, b []string) []string {
 	return slices.DeleteFunc(slices.Clone(a), func(s string) bool { return slices.Contains(b, s) })
-}
-
-// News returns what an agent with some jobs must take, and what it must drop.
-func (b *Book) News(host string, held []api.AgentJob) (changed, dropped []api.AgentJob) {
-	has := make(map[string]api.AgentJob, len(held))
-	for _, j := range held {
-		has[j.Name] = j
-	}
-	for _, name := range b.names {
-		v, old := b.version(host, name), has[name]
-		if v == nil {
-			continue
-		}
-		if delete(has, name); v.agent.Revision > old.Revision || v.agent.Revision == old.Revision && v.agent.Sum != old.Sum {
-			changed = append(changed, v.agent)
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(has)) {
-		if old := has[name]; old.Sum != 0 && b.jobs[name] != nil && b.Revision(name) >= old.Revision {
-			dropped = append(dropped, api.AgentJob{Name: name, Revision: b.Revision(name)})
-		}
-	}
-	return changed, dropped
 }
 
 // ChangeClock returns the Lamport clock of a job's last change, or zero.

@@ -105,7 +105,7 @@ func TestASiteThatIsBehindTellsAnAgentNothing(t *testing.T) {
 	a.now = a.now.AddDate(1, 0, 0) // Its clock is wrong.
 	says := func(s *site, held []api.AgentJob, want string) []api.AgentJob {
 		t.Helper()
-		changed, dropped := jobs.Load(s.Catalog, s.tx).News("web-1", held)
+		changed, dropped := jobs.Load(s.Catalog, s.tx).News(jobs.Agent{Host: "web-1", Held: held})
 		if got := fmt.Sprint(len(changed), len(dropped)); got != want {
 			t.Fatalf("site %s says %s, want %s", s.Site, got, want)
 		}
@@ -124,6 +124,38 @@ func TestASiteThatIsBehindTellsAnAgentNothing(t *testing.T) {
 	meet(a, b)
 	a.edit(jobs.Set, files("/home"))
 	says(b, says(a, nil, "1 0"), "0 0")
+}
+
+func TestAChangeReplacesAnEarlierOneFromAFastClock(t *testing.T) {
+	for _, action := range []jobs.Action{jobs.Pause, jobs.Remove} {
+		fast, b := twoSites(t)
+		b.edit(jobs.Set, files("/etc"))
+		meet(fast, b)
+		fast.now = fast.now.Add(time.Hour)
+		fast.edit(jobs.Set, files("/srv"))
+		news := func(s *site, held api.AgentJob, age time.Duration) []api.AgentJob {
+			held.Age = age
+			changed, dropped := jobs.Load(s.Catalog, s.tx).News(jobs.Agent{
+				Host: "web-1", Held: []api.AgentJob{held},
+				Ago: func(site string, shown time.Time) (time.Duration, bool) { return s.now.Sub(shown), site == s.Site },
+			})
+			return append(changed, dropped...)
+		}
+		pass := func(d time.Duration) { fast.now, b.now = fast.now.Add(d), b.now.Add(d) }
+		pass(time.Minute)
+		held := news(fast, api.AgentJob{Name: "files"}, 0)[0]
+		if pass(time.Minute); len(news(b, held, time.Minute)) != 0 {
+			t.Fatal("a site that is behind brings its version back")
+		}
+		b.edit(action, files())
+		sent := news(b, held, time.Minute)
+		if len(sent) != 1 {
+			t.Fatalf("after action %d the agent hears of %v", action, sent)
+		}
+		if pass(time.Minute); len(news(b, sent[0], time.Minute))+len(news(fast, sent[0], time.Minute)) != 0 {
+			t.Error("the agent does not keep the later change")
+		}
+	}
 }
 
 func TestALateRequestUndoesNothing(t *testing.T) {
@@ -150,9 +182,13 @@ func TestAnAgentTakesBothOfTwoLongVersions(t *testing.T) {
 	a.edit(jobs.Set, files("/a/"+long))
 	b.edit(jobs.Set, files("/b/"+long))
 	meet(a, b)
-	sent, _ := jobs.Load(a.Catalog, a.tx).News("web-1", nil)
+	sent, _ := jobs.Load(a.Catalog, a.tx).News(jobs.Agent{Host: "web-1", TakesUnions: true})
 	if job := kv.Decode[api.CentralJob](sent[0].Encoded); job.CheckRunnable() != nil || len(job.Paths) != 2 {
 		t.Errorf("the agent gets %d paths: %v", len(job.Paths), job.CheckRunnable())
+	}
+	sent, _ = jobs.Load(a.Catalog, a.tx).News(jobs.Agent{Host: "web-1"})
+	if job := kv.Decode[api.CentralJob](sent[0].Encoded); job.Check() != nil {
+		t.Errorf("an agent that takes no unions refuses its job: %v", job.Check())
 	}
 	if err := a.try(jobs.Set, files("/a/"+long, "/b/"+long), settings.Try{Key: record.NewKey()}); rpc.CodeOf(err) != rpc.Invalid {
 		t.Errorf("an operator has passed the limit: %v", err)

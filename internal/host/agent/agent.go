@@ -73,9 +73,7 @@ type agent struct {
 	mu    sync.Mutex
 	state *state
 	// runs has the last run of each job, and any other that was asked for lately.
-	runs []*run
-	// asked has the asks that wait for a run to start, by job.
-	asked   map[string][]record.Key
+	runs    []*run
 	retries map[string]retry
 	// settling has the jobs that wait for Settle.
 	settling []string
@@ -95,7 +93,7 @@ type retry struct {
 func Run(ctx context.Context, c Config) {
 	a := &agent{
 		Config: c, state: loadState(c.Dir, c.Printf), reconsider: make(chan struct{}, 1), tell: make(chan struct{}, 1),
-		asked: map[string][]record.Key{}, retries: map[string]retry{}, failed: make(chan struct{}, 1),
+		retries: map[string]retry{}, failed: make(chan struct{}, 1),
 	}
 	if a.Tell == nil {
 		a.Tell = a.tellSite
@@ -142,12 +140,14 @@ func (a *agent) startDue(ctx context.Context) time.Duration {
 		if next := job.next(zone); !next.IsZero() && !job.parsed.Paused {
 			left = max(next.Sub(now), time.Until(a.retries[name].at))
 		}
-		if left > 0 && len(a.asked[name]) == 0 {
+		if left > 0 && len(a.state.Asked[name]) == 0 {
 			sleep = min(sleep, left)
 			continue
 		}
-		r := &run{AgentRun: api.AgentRun{Job: name, State: api.RunRunning, Asks: a.asked[name]}, started: time.Now()}
-		delete(a.asked, name)
+		r := &run{AgentRun: api.AgentRun{Job: name, State: api.RunRunning, Asks: a.state.Asked[name]}, started: time.Now()}
+		if delete(a.state.Asked, name); len(r.Asks) > 0 {
+			a.state.save()
+		}
 		a.runs = append(slices.DeleteFunc(a.runs, (*run).stale), r)
 		order := job.AgentJob
 		a.running.Go(func() { a.do(ctx, order, r, now) })
@@ -226,9 +226,8 @@ func (a *agent) do(ctx context.Context, order api.AgentJob, r *run, began time.T
 func (a *agent) describe() *api.PollRequest {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	req := &api.PollRequest{Instance: a.link.instance, Version: a.Version, Hold: a.link.hold, Asks: a.state.recentAsks(), Jobs: slices.Clone(a.state.Dropped)}
-	for _, job := range a.state.Jobs {
-		req.Jobs = append(req.Jobs, job.held())
+	req := &api.PollRequest{
+		Instance: a.link.instance, Version: a.Version, TakesUnions: true, Hold: a.link.hold, Asks: a.state.recentAsks(), Jobs: a.state.held(),
 	}
 	// A poll has room for only so many, and one that is running matters most.
 	running := slices.DeleteFunc(slices.Clone(a.runs), func(r *run) bool { return !r.ended.IsZero() })
@@ -236,7 +235,7 @@ func (a *agent) describe() *api.PollRequest {
 	for _, r := range slices.Backward(append(ended, running...)) {
 		told := r.AgentRun
 		if told.Age = time.Since(r.started); r.ended.IsZero() {
-			told.Queued, req.Hold = slices.Clone(a.asked[r.Job]), progressEvery
+			told.Queued, req.Hold = slices.Clone(a.state.Asked[r.Job]), progressEvery
 		} else {
 			told.Took = r.ended.Sub(r.started)
 		}
@@ -274,7 +273,7 @@ func (a *agent) takeJobs(resp *api.PollResponse) (refused map[string]error) {
 	for _, job := range resp.Dropped {
 		a.Printf("job %s is removed", job.Name)
 		a.state.drop(job)
-		delete(a.asked, job.Name)
+		delete(a.state.Asked, job.Name)
 		delete(a.retries, job.Name)
 	}
 	for name, place := range resp.Places {
@@ -283,8 +282,8 @@ func (a *agent) takeJobs(resp *api.PollResponse) (refused map[string]error) {
 		}
 	}
 	for _, ask := range resp.Asks {
-		if job := a.state.Jobs[ask.Job]; a.state.takeAsk(ask.Key) && job != nil && job.parsed != nil && len(a.asked[ask.Job]) < api.MaxAsks {
-			a.asked[ask.Job] = append(a.asked[ask.Job], ask.Key)
+		if job := a.state.Jobs[ask.Job]; a.state.takeAsk(ask.Key) && job != nil && job.parsed != nil && len(a.state.Asked[ask.Job]) < api.MaxAsks {
+			a.state.Asked[ask.Job] = append(a.state.Asked[ask.Job], ask.Key)
 		}
 	}
 	if len(resp.Changed)+len(resp.Dropped)+len(resp.Asks) > 0 {

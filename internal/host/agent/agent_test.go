@@ -17,7 +17,7 @@ func idleAgent(t *testing.T, dir string) *agent {
 	}
 	return &agent{
 		Config: Config{Printf: t.Logf, Backup: save}, state: loadState(dir, t.Errorf),
-		asked: map[string][]record.Key{}, retries: map[string]retry{},
+		retries: map[string]retry{},
 	}
 }
 
@@ -50,6 +50,19 @@ func TestTheAgentRemembersARemoval(t *testing.T) {
 	}
 	if a.takeJobs(&api.PollResponse{Changed: []api.AgentJob{sent(t, 4, nil)}}); !slices.Equal(revisions(), []uint64{4}) {
 		t.Errorf("once the job is set again it tells of %v", revisions())
+	}
+}
+
+func TestAnAskThatWaitsOutlastsARestart(t *testing.T) {
+	dir := t.TempDir()
+	onRequest := sent(t, 1, map[string]any{"Daily": ""})
+	idleAgent(t, dir).takeJobs(&api.PollResponse{Changed: []api.AgentJob{onRequest}, Asks: []api.Ask{{Key: record.NewKey(), Job: "files"}}})
+	for _, want := range []int{1, 0} {
+		a := idleAgent(t, dir)
+		a.startDue(t.Context())
+		if a.running.Wait(); len(a.runs) != want {
+			t.Errorf("%d runs have started, and not %d", len(a.runs), want)
+		}
 	}
 }
 

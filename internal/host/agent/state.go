@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,15 +34,22 @@ const (
 type state struct {
 	Jobs map[string]*keptJob
 	// Dropped has the revisions at which jobs were taken away, so that a site that is behind does not give them back.
-	Dropped []api.AgentJob
+	Dropped []droppedJob
 	// Asks were taken lately, and may still be waiting at some node.
 	Asks []takenAsk
+	// Asked has those that wait for a run to start, by job.
+	Asked map[string][]record.Key `json:",omitempty"`
 	// Untold are the failures that no site has taken, the oldest first.
 	Untold []untold
 
 	file   *stateWriter
 	path   string
 	printf func(format string, args ...any)
+}
+
+type droppedJob struct {
+	api.AgentJob
+	Got time.Time `json:",omitzero"`
 }
 
 type takenAsk struct {
@@ -51,6 +59,8 @@ type takenAsk struct {
 
 type keptJob struct {
 	api.AgentJob
+	// Got is when the last version came.
+	Got time.Time `json:",omitzero"`
 	// Since is when the host got the schedule, and Last when the last run that counts began.
 	Since, Last time.Time
 	Place       timetable.Place
@@ -124,6 +134,9 @@ func loadState(dir string, printf func(string, ...any)) *state {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		printf("warning: %s can't be read, so the jobs must come from a site: %v", s.path, err)
 	}
+	if s.Asked == nil {
+		s.Asked = map[string][]record.Key{}
+	}
 	jobs := s.Jobs
 	s.Jobs = map[string]*keptJob{}
 	for _, job := range jobs {
@@ -163,8 +176,9 @@ func (s *state) set(sent api.AgentJob, now time.Time) error {
 	if job == nil {
 		job = &keptJob{AgentJob: api.AgentJob{Name: sent.Name}, Since: now}
 		s.Jobs[sent.Name] = job
-		s.Dropped = slices.DeleteFunc(s.Dropped, func(old api.AgentJob) bool { return old.Name == sent.Name })
+		s.Dropped = slices.DeleteFunc(s.Dropped, func(old droppedJob) bool { return old.Name == sent.Name })
 	}
+	job.Got = clock.Now()
 	parsed, err := Parse(sent)
 	if err != nil {
 		job.refused = &sent
@@ -179,17 +193,26 @@ func (s *state) set(sent api.AgentJob, now time.Time) error {
 func (s *state) drop(job api.AgentJob) {
 	if s.Jobs[job.Name] != nil {
 		delete(s.Jobs, job.Name)
-		s.Dropped = append(s.Dropped[max(0, len(s.Dropped)+1-maxDropped):], api.AgentJob{Name: job.Name, Revision: job.Revision})
+		dropped := droppedJob{api.AgentJob{Name: job.Name, Revision: job.Revision}, clock.Now()}
+		s.Dropped = append(s.Dropped[max(0, len(s.Dropped)+1-maxDropped):], dropped)
 	}
 }
 
-// held names the last version that a site has sent.
-func (j *keptJob) held() api.AgentJob {
-	last := j.AgentJob
-	if j.refused != nil {
-		last = *j.refused
+// held names the last state that a site has sent of each job.
+func (s *state) held() (all []api.AgentJob) {
+	add := func(j api.AgentJob, got time.Time) {
+		if j.Encoded = nil; !got.IsZero() {
+			j.Age = max(0, clock.Now().Sub(got))
+		}
+		all = append(all, j)
 	}
-	return api.AgentJob{Name: last.Name, Revision: last.Revision, Sum: last.Sum}
+	for _, j := range s.Dropped {
+		add(j.AgentJob, j.Got)
+	}
+	for _, j := range s.Jobs {
+		add(*cmp.Or(j.refused, &j.AgentJob), j.Got)
+	}
+	return all
 }
 
 // takeAsk reports whether an ask is new.

@@ -37,7 +37,7 @@ func TestTheAgentRefusesWhatASiteShouldNotSend(t *testing.T) {
 			t.Errorf("it takes %q", fields)
 		}
 	}
-	if s.Jobs["files"].held().Revision != 2 {
+	if s.held()[0].Revision != 2 {
 		t.Error("the site would send the refused version again and again")
 	}
 	s.save()

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,7 +24,6 @@ const (
 // untold is a failure that no site has taken yet.
 type untold struct {
 	api.FailureRequest
-	Key   record.Key
 	Ended time.Time
 	// Again says that the run is repeated, so that only the last such failure of its job is worth keeping.
 	Again bool
@@ -31,12 +31,12 @@ type untold struct {
 
 // keepFailure has a failure told to a site, as soon as one answers. The caller holds the lock.
 func (a *agent) keepFailure(job string, outcome Outcome) {
-	f := untold{Key: record.NewKey(), Ended: clock.Now().Round(0), Again: outcome.Again}
+	f := untold{Ended: clock.Now().Round(0), Again: outcome.Again}
 	f.Cause, f.Message = api.CauseOther, api.FailureMessage(outcome.Message)
 	if outcome.Failure != nil {
 		f.FailureRequest = *outcome.Failure
 	}
-	f.Dataset, f.Job = job, record.CentralJob(job)
+	f.Dataset, f.Job, f.Key = job, record.CentralJob(job), cmp.Or(f.Key, record.NewKey())
 	kept := slices.DeleteFunc(a.state.Untold, func(old untold) bool { return old.Again && f.Again && old.Dataset == job })
 	kept = append(kept, f)
 	a.state.Untold = kept[max(0, len(kept)-maxUntold):]

@@ -53,6 +53,8 @@ type Record struct {
 	Unsynced bool `json:"unsynced,omitzero" cbor:"unsynced,omitzero" format:"5"`
 	// Sealed takes the place of the Message in the catalog.
 	Sealed redact.Sealed `json:"-" cbor:"sealed,omitzero" format:"7"`
+	// Told is the Key of its report.
+	Told record.Key `json:"-" cbor:"told,omitzero" format:"7"`
 
 	key string
 	sum chunk.Name
@@ -254,7 +256,7 @@ func (b Book) Add(tx kv.Tx, report *Report) error {
 	kv.Store(tx, []byte(spentPrefix+report.Host), &s)
 	f := Record{
 		Failure: api.Failure{Cause: report.Cause, Message: report.Message, Site: b.Catalog.Site, Time: report.Time},
-		Dataset: report.Dataset, After: b.lastOrder(tx, report.Host, report.Dataset), Sealed: report.Sealed,
+		Dataset: report.Dataset, After: b.lastOrder(tx, report.Host, report.Dataset), Sealed: report.Sealed, Told: report.Key,
 	}
 	if report.Dataset != "" {
 		f.Job, f.Recipe, f.Until = report.Job, report.Recipe, report.Time.Add(report.LateAfter)

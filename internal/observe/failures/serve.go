@@ -46,6 +46,9 @@ func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Re
 		report.Ago = 0
 		report.Cause, report.Message = known(req.Cause), api.FailureMessage(string(req.Message))
 		group.Look(func(r kv.Reader) {
+			if formats.BetweenSites(r) < 7 {
+				report.Key = record.Key{}
+			}
 			if catalog.Fenced(r, req.Host) {
 				report.Message = api.FencedMessage
 			} else if catalog.SealsSettings(r) {
