@@ -30,9 +30,15 @@ These were not built:
 | The record holds a wildcard that matches exactly its sources | The host would have to guess the shell's wildcard, and short lists would still need the other rule. |
 | Leave out a job that shares no source, if all of its sources are gone | A loop that dumps, saves and deletes `shard-1-0110` and then `shard-2-0110` looks exactly like one dump with a new date. It would get back only its last shard. |
 
+## Where it can't know
+
+The rule guesses, and `restore-hosts` used to exit 0 on either guess. It now calls such a job doubtful. For that a backup also records the jobs that it has looked for without outliving them, as `intact` or `depleted`. One that is in no list was not looked for: the site had not heard of it, could not read its sources, or had reached its bounds.
+
+Judging by the time of the folder around the sources would need no record. But two jobs in one home folder would then be doubtful for ever. Doubting every job that was not looked for would hit each host with two jobs after a failover, so that case needs a shared source.
+
 ## Costs and limits
 
-- A record grows by 34 bytes for each job that it has outlived, up to 128.
+- A record grows by 34 bytes for each job that it has outlived, and by 11 for each other that it has looked for, up to 128 in all.
 - A backup begins by reading its dataset's records of the last eight days, 1,000 at most, and up to 4 MiB of long lists, for ten seconds at most. A job beyond those bounds is restored.
 - With 5,000 matches of `home/*/Mail` and seven earlier jobs, a backup took 1.2 s instead of 1.0 s. `restore-hosts` took 39 s for one job, instead of 439 s for eight. Each is one run, on eight busy cores.
 - Dumps with a date in their names come back for eight days, unless a config file has the wildcard.

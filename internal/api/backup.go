@@ -260,6 +260,9 @@ type CommitRequest struct {
 	Machine  record.Machine `cbor:"Machine?,omitzero"`
 	Stamp    record.Stamp   `cbor:"Stamp?,omitzero"`
 	Outlived []record.Job   `cbor:"Outlived?,omitzero"`
+	// Intact and Depleted become its record.NoteIntact and record.NoteDepleted.
+	Intact   []record.Job `cbor:"Intact?,omitzero"`
+	Depleted []record.Job `cbor:"Depleted?,omitzero"`
 	// Annotations become the snapshot's. A host may set only those of disks.
 	Annotations map[string]string `cbor:",omitempty"`
 

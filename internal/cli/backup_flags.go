@@ -90,8 +90,8 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 	if o.Sources, err = f.sources(a, args); err != nil {
 		return o, err
 	}
-	o.Outlived = func(others []api.JobSources) []record.Job { // Neither kind of job takes the place of the other.
-		return sourcelist.Outlived(o.Sources, slices.DeleteFunc(others, func(other api.JobSources) bool { return f.central || other.Job.Central() }))
+	o.LookFor = func(others []api.JobSources) record.OtherJobs { // Neither kind of job takes the place of the other.
+		return sourcelist.LookFor(o.Sources, slices.DeleteFunc(others, func(other api.JobSources) bool { return f.central || other.Job.Central() }))
 	}
 	if o.Machine = machine.This(); f.machineName != "" {
 		o.Machine, o.MachineNamed = machine.Named(f.machineName), true

@@ -28,10 +28,10 @@ func checkLabels(req *api.CommitRequest) error {
 	if size := LabelBytes(req.Paths, req.Tags); size > maxLabelBytes {
 		return rpc.Errorf(rpc.Invalid, "the snapshot's paths and tags take %d bytes, and the limit is %d", size, maxLabelBytes)
 	}
-	if count := len(req.Outlived); count > record.MaxOutlived {
-		return rpc.Errorf(rpc.Invalid, "the backup has outlived %d jobs, and the limit is %d", count, record.MaxOutlived)
+	if count := len(req.Outlived) + len(req.Intact) + len(req.Depleted); count > record.MaxOutlived {
+		return rpc.Errorf(rpc.Invalid, "the backup tells of %d other jobs, and the limit is %d", count, record.MaxOutlived)
 	}
-	for name, value := range annotationsOf(req) {
+	for name, value := range notesOf(req) {
 		if !slices.Contains(hostNotes, name) || record.CheckNote(value) != nil {
 			return rpc.Errorf(rpc.Invalid, "a backup may not have the annotation %.100q = %.100q", name, value)
 		}
@@ -43,6 +43,17 @@ func checkLabels(req *api.CommitRequest) error {
 var hostNotes = []string{record.NoteCheckpoint, record.NoteUnlisted, record.NoteConfig, record.NotePatterns, record.NoteAbridged, record.NoteGaps}
 
 func annotationsOf(req *api.CommitRequest) map[string]string {
+	notes := notesOf(req)
+	for name, jobs := range map[string][]record.Job{record.NoteIntact: req.Intact, record.NoteDepleted: req.Depleted} {
+		if len(jobs) > 0 {
+			notes[name] = record.JobsNote(jobs)
+		}
+	}
+	return notes
+}
+
+// notesOf returns the annotations whose text comes from the host.
+func notesOf(req *api.CommitRequest) map[string]string {
 	notes := map[string]string{record.NoteConfig: req.Config, record.NotePatterns: req.Patterns}
 	notes[record.NoteGaps] = record.KnownGaps(strings.Fields(req.Gaps)...)
 	maps.DeleteFunc(notes, func(_, value string) bool { return value == "" })

@@ -35,8 +35,8 @@ type Options struct {
 	Machine record.Machine
 	// MachineNamed says that all computers which give this Machine are meant to count as one.
 	MachineNamed bool
-	// Outlived, unless nil, returns those of the dataset's other jobs that differ from this one by deleted sources.
-	Outlived func(others []api.JobSources) []record.Job
+	// LookFor, unless nil, looks on the host for the sources of the dataset's other jobs.
+	LookFor func(others []api.JobSources) record.OtherJobs
 	// Config and Patterns are as in api.CommitRequest.
 	Config, Patterns string
 	// Time, unless zero, imports the snapshot as history of that date.

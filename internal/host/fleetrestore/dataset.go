@@ -32,6 +32,8 @@ type locatedJob struct {
 	out    *Outcome
 	// caveat says why the target may not be as the snapshot is, although nothing failed.
 	caveat string
+	// omission names what an earlier snapshot has, and the restore leaves out although it may be wanted.
+	omission string
 	// apart says that a newer snapshot of the same wildcards does not take its place.
 	apart bool
 	// over is its heldSnapshot's Over.
@@ -66,6 +68,10 @@ func (r *Restore) restoreDataset(ctx context.Context, jobs []api.SnapshotInfo) [
 	d.planJobs(ctx, jobs)
 	slices.SortStableFunc(d.plan, func(a, b *locatedJob) int { return a.info.Compare(b.info) })
 	d.dropUnmatched(ctx)
+	d.doubtRevived()
+	for _, job := range d.plan {
+		d.doubtDropped(ctx, job)
+	}
 	d.plan = byFreshness(ctx, d.plan)
 	for i := 0; i < len(d.plan) && ctx.Err() == nil; i++ {
 		d.restoreJob(ctx, i)
@@ -104,6 +110,14 @@ func (d *datasetRestore) layerOf(ctx context.Context, info *api.SnapshotInfo, si
 		sources = choose.SourcePaths(&s.Snapshot)
 	}
 	return restore.NewLayer(&s.Snapshot, sources, s.Src)
+}
+
+// sourcesOf returns those of a snapshot that the sites have, or whose record lists them.
+func (d *datasetRestore) sourcesOf(ctx context.Context, info *api.SnapshotInfo, sites []*client.Site) []string {
+	if len(sites) == 0 {
+		return choose.SourcePaths(&info.Snapshot)
+	}
+	return d.layerOf(ctx, info, sites).Sources()
 }
 
 func (d *datasetRestore) restoreJob(ctx context.Context, i int) {
@@ -146,7 +160,8 @@ func (d *datasetRestore) judge(job *locatedJob, newer []*heldSnapshot, err error
 	default:
 		out.State = Restored
 	}
-	switch caveat := cmp.Or(flawOf(job.info), job.caveat); {
+	doubts := slices.DeleteFunc([]string{cmp.Or(flawOf(job.info), job.caveat), job.omission}, func(doubt string) bool { return doubt == "" })
+	switch caveat := strings.Join(doubts, "; "); {
 	case caveat == "":
 	case out.State == Restored:
 		out.State, out.Reason = Doubtful, caveat

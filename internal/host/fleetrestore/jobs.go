@@ -129,7 +129,7 @@ func (d *datasetRestore) dropUnmatched(ctx context.Context) {
 				successor.missed = job.missed
 			}
 			if !sameWildcards {
-				d.sayDeleted(job, successor)
+				doubtOutlived(job, successor)
 			}
 			d.plan = slices.DeleteFunc(d.plan, func(other *locatedJob) bool { return other == job })
 			d.outcomes = slices.DeleteFunc(d.outcomes, func(out *Outcome) bool { return out == job.out })
@@ -137,15 +137,6 @@ func (d *datasetRestore) dropUnmatched(ctx context.Context) {
 			job.apart = true
 			d.note.setApart(job, successor)
 		}
-	}
-}
-
-// sayDeleted names a job that is left out for a newer one. It may have been a job of its own, which deletes what it has saved.
-func (d *datasetRestore) sayDeleted(job, successor *locatedJob) {
-	s, deleted := &job.info.Snapshot, slices.DeleteFunc(slices.Clone(job.layer.Sources()), successor.layer.Names)
-	if len(deleted) > 0 {
-		d.Notify("host %s, dataset %s: %s of %s is not restored, since a later backup found %s deleted, such as %q",
-			s.Host, s.Dataset, job.info.ID.Short(), text.Time(s.Time), text.Count(len(deleted), "source"), deleted[0])
 	}
 }
 

@@ -42,6 +42,9 @@ func (l *Layer) Sources() []string { return l.sources }
 // Names reports whether a path is one of the sources.
 func (l *Layer) Names(path string) bool { return l.set.paths[path] }
 
+// Covers reports whether a path is one of the sources, or lies in one.
+func (l *Layer) Covers(path string) bool { return l.set.covers(manifest.NewPath(path)) }
+
 func (l *Layer) touches(path *manifest.Path) bool {
 	return l.set.covers(path) || l.above[path.String()]
 }

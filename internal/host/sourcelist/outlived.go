@@ -15,43 +15,64 @@ import (
 	"github.com/meshvault/meshvault/internal/host/backup"
 )
 
-// Outlived returns those of a dataset's other jobs that seem to be this one, from before some names under its wildcards were deleted.
+// LookFor looks on the host for the sources of a dataset's other jobs.
 //
-// Each source that only the other job names must be gone, and must fit a wildcard together with a source that both name.
+// A job is outlived if it seems to be this one, from before some names under its wildcards were deleted. Each source that only
+// the other job names must be gone, and must fit a wildcard together with a source that both name.
 // That it is gone proves nothing by itself, since a job may delete a dump as soon as it has saved it.
-func Outlived(sources []backup.Source, others []api.JobSources) (jobs []record.Job) {
+func LookFor(sources []backup.Source, others []api.JobSources) (found record.OtherJobs) {
 	if len(others) == 0 {
-		return nil
+		return found
 	}
-	own := map[string]*backup.Source{}
+	own, beside := map[string]*backup.Source{}, wildcards{}
 	for i, s := range sources {
-		own[filepath.ToSlash(cmp.Or(s.As, s.Path))] = &sources[i]
+		name := filepath.ToSlash(cmp.Or(s.As, s.Path))
+		own[name] = &sources[i]
+		beside.add(name, &sources[i])
 	}
+	delete(beside, wildcard{folder: "/"}) // The names of streams and disks lie there, and are on no host.
 	for _, other := range others {
 		var lacked []string
-		shared := map[wildcard]*backup.Source{}
+		shared := wildcards{}
 		for _, source := range other.Sources {
 			if s := own[string(source)]; s == nil {
 				lacked = append(lacked, string(source))
-			} else if s.Path != "" {
-				for w := range wildcardsFor(string(source)) {
-					shared[w] = s
-				}
+			} else {
+				shared.add(string(source), s)
 			}
 		}
-		mayExist := func(source string) bool {
-			for w, name := range wildcardsFor(source) {
-				if s := shared[w]; s != nil && w.hasLost(name, s) {
-					return false
-				}
-			}
-			return true
-		}
-		if len(lacked) > 0 && !slices.ContainsFunc(lacked, mayExist) {
-			jobs = append(jobs, other.Job)
+		switch {
+		case len(other.Sources) == 0: // The site could not tell them.
+		case len(lacked) > 0 && !slices.ContainsFunc(lacked, func(source string) bool { return !shared.haveLost(source) }):
+			found.Outlived = append(found.Outlived, other.Job)
+		case slices.ContainsFunc(lacked, beside.haveLost):
+			found.Depleted = append(found.Depleted, other.Job)
+		default:
+			found.Intact = append(found.Intact, other.Job)
 		}
 	}
-	return jobs
+	return found
+}
+
+// wildcards has for each a source that it matches.
+type wildcards map[wildcard]*backup.Source
+
+func (all wildcards) add(path string, s *backup.Source) {
+	for w := range wildcardsFor(path) {
+		if s.Path != "" {
+			all[w] = s
+		}
+	}
+}
+
+// haveLost reports whether one of them fits a source, and no longer finds it.
+func (all wildcards) haveLost(source string) bool {
+	for w, name := range wildcardsFor(source) {
+		if s := all[w]; s != nil && w.hasLost(name, s) {
+			return true
+		}
+	}
+	return false
 }
 
 // wildcard is a path in a snapshot with one name left open: /home/*/Mail has the folder "/home/" and the rest "/Mail".

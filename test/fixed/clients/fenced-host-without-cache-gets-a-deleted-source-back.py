@@ -1,6 +1,6 @@
 """A fenced host backs up `srv/*`, and one folder is deleted. It loses its cache, and its next backup goes to a site that is no keeper.
 
-In the control it keeps its cache.
+Nothing then records whether the folder was deleted, so it may come back, but not as a plain success. In the control the host keeps its cache.
 """
 
 import pathlib
@@ -21,4 +21,6 @@ with cluster(sites=2) as c:
     c.must(1, "backup", alice, "--host", "hr-1", "--wait-for", "all", cache="old" if CONTROL else "new")
     reply = c.call(0, "restore-hosts", "hr-1", "--target", c.work / "restored", site=None)
     back = pathlib.Path(f"{c.work}/restored/hr-1/default{bob}").exists()
-    verdict(not back, f"restore-hosts exits {reply.rc}, and the deleted folder {'is back' if back else 'stays deleted'}")
+    doubted = reply.rc == 3 and str(bob) in reply.out
+    verdict(not back or doubted and not CONTROL,
+            f"restore-hosts exits {reply.rc}, and the deleted folder {'is back' if back else 'stays deleted'}; it is named as doubtful: {doubted}")

@@ -22,4 +22,4 @@ with cluster(sites=1) as c:
     reply = show(c, 0, *restore)
     assert Path(f"{c.work}/recovered/web-1/files{site}").is_dir(), "the host is not restored"
     named = str(uploads) in reply.out + reply.err
-    verdict(named, f"restore-hosts exits {reply.rc}, and names the path that only the older snapshot has: {named}")
+    verdict(named and reply.rc != 0, f"restore-hosts exits {reply.rc}, and names the path that only the older snapshot has: {named}")
