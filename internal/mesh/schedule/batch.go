@@ -16,7 +16,8 @@ import (
 const BatchSize = 256
 
 const (
-	// A batch has at least leastBatch snapshots. A gap of history joins one whole, if it has at most longestGap.
+	// A batch has at least leastBatch snapshots, unless the backlog would fill one. Otherwise a backlog that comes in
+	// a trickle would all go alone. A gap of history joins a batch whole, if it has at most longestGap.
 	leastBatch, longestGap = 4, 128
 	// Together they have added about what the links carry in batchTime, but between smallNeed and batchCost bytes.
 	batchTime, batchCost = 2 * time.Second, 16 << 20
@@ -84,7 +85,7 @@ func (s *Scheduler) NextBatch(now time.Time) *Batch {
 		lane := &s.batches[i]
 		for len(lane.next.starters) > 0 && (lane.running < s.mostBatches || s.mostBatches == 0) {
 			b := s.gather(now, lane)
-			if b.count >= leastBatch && s.mostBatches > 0 {
+			if s.mostBatches > 0 && (b.count >= leastBatch || b.count > 0 && s.byID.len() >= BatchSize) {
 				lane.running++
 				return b
 			}
