@@ -33,7 +33,7 @@ type scout struct {
 
 // Get calls a row absent if it can't be read. The tx meets that error itself, if it needs the row.
 func (s *scout) Get(key []byte) ([]byte, bool) {
-	row, known := s.hot.get(key, s.at)
+	row, known := s.hot.get(string(key), s.at)
 	if !known {
 		value, exists, err := s.stored.peek(key)
 		if err != nil {
@@ -47,7 +47,7 @@ func (s *scout) Get(key []byte) ([]byte, bool) {
 
 // Probe notes a range in which the state has no row. The tx then scans only its own writes there.
 func (s *scout) Probe(lo, hi []byte) {
-	for range s.stored.Scan(s.hot.floorAt(lo, s.at).above(lo), hi) {
+	for range s.stored.Scan(s.hot.floors.at(string(lo), s.at).above(lo), hi) {
 		return
 	}
 	if len(hi) > 0 {

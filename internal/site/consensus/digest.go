@@ -162,7 +162,7 @@ func (t tx) writeDigest(batch *pebble.Batch, keys []string, at Position) {
 	for _, key := range keys {
 		if hash, noted := t.old[key]; noted {
 			next.Sum -= hash
-		} else if old, known := t.hot.get([]byte(key), t.before); !known && key >= t.findFloor([]byte(key)).key {
+		} else if old, known := t.remembered(key); !known && key >= t.findFloor(key).key {
 			unread = append(unread, key)
 		} else if known && old.exists {
 			next.Sum -= hashRow([]byte(key), old.value)
@@ -174,6 +174,14 @@ func (t tx) writeDigest(batch *pebble.Batch, keys []string, at Position) {
 	next.Sum -= t.disk.sumRows(unread)
 	must(batch.Set([]byte(digestKey), kv.Encode(next), nil))
 	t.disk.digests.add(next)
+}
+
+// remembered returns a row of the state that the tx began with, if that is in memory.
+func (t tx) remembered(key string) (hotRow, bool) {
+	if row, known := t.read[key]; known {
+		return row, true
+	}
+	return t.hot.get(key, t.before)
 }
 
 // Most rows that a large entry writes are new, and to prove that was a quarter of its time. So up

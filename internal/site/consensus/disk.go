@@ -74,7 +74,6 @@ func openDisk(fs vfs.FS, dir string, extraCache int64, log *slog.Logger, damaged
 	}
 	proven.Store(true)
 	d := &disk{db: db, options: options, fs: fs, dir: dir}
-	d.hot.rows.Limit = hotBytes
 	if id, known := kv.Load[uint64](reader{db}, []byte(identityKey)); known {
 		d.id.Store(id)
 	} else if err := d.setID(randomID()); err != nil {

@@ -1,5 +1,7 @@
 package consensus
 
+import "sync/atomic"
+
 // Many tables are empty, and others are queues, whose first rows are deleted. Pebble takes microseconds to prove that a row
 // is missing, and steps over each deleted one until it is compacted. So the applier notes where each table begins. See journal/cheaper-records.md.
 
@@ -14,7 +16,7 @@ type floor struct {
 	loose bool
 }
 
-func nameOf(key []byte) (name tableName, named bool) {
+func nameOf[K string | []byte](key K) (name tableName, named bool) {
 	// No name ends in 0xff, so that a table's end is a name too.
 	return name, copy(name[:], key) == scanGroup && name[scanGroup-1] != 0xff
 }
@@ -25,18 +27,37 @@ func (n tableName) end() string {
 	return string(n[:])
 }
 
-// floorAt returns the floor of a key's table in the state at a position. Its key is empty if that is not known.
-func (h *hotRows) floorAt(key []byte, at Position) floor {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.floorOf(key, at)
+// floors has the floor of each table, by the two bytes of its name. Only the applier sets them, and readers take no lock.
+type floors [256]atomic.Pointer[[256]atomic.Pointer[floor]]
+
+// of returns the floor of a table, or nil if that is not known.
+func (fs *floors) of(name tableName) *floor {
+	if owner := fs[name[0]].Load(); owner != nil {
+		return owner[name[1]].Load()
+	}
+	return nil
 }
 
-// floorOf is floorAt under the mutex.
-func (h *hotRows) floorOf(key []byte, at Position) floor {
+func (fs *floors) set(name tableName, f floor) {
+	owner := fs[name[0]].Load()
+	if owner == nil {
+		owner = new([256]atomic.Pointer[floor])
+		fs[name[0]].Store(owner)
+	}
+	owner[name[1]].Store(&f)
+}
+
+func (fs *floors) clear() {
+	for i := range fs {
+		fs[i].Store(nil)
+	}
+}
+
+// at returns the floor of a key's table in the state at a position. Its key is empty if that is not known.
+func (fs *floors) at(key string, at Position) floor {
 	if name, named := nameOf(key); named {
-		if f := h.floors[name]; f.since <= at {
-			return f
+		if f := fs.of(name); f != nil && f.since <= at {
+			return *f
 		}
 	}
 	return floor{}
@@ -50,21 +71,21 @@ func (f floor) above(lo []byte) []byte {
 	return lo
 }
 
-// lowerFloor notes a write. It needs the mutex.
-func (h *hotRows) lowerFloor(key string, exists bool) {
-	name, named := nameOf([]byte(key[:min(len(key), scanGroup)]))
-	switch f, known := h.floors[name]; {
-	case !named || !known:
+// lower notes a write.
+func (fs *floors) lower(key string, exists bool) {
+	name, named := nameOf(key)
+	switch f := fs.of(name); {
+	case !named || f == nil:
 	case exists && key <= f.key:
-		h.floors[name] = floor{key: key, since: f.since}
+		fs.set(name, floor{key: key, since: f.since})
 	case !exists && key == f.key:
-		h.floors[name] = floor{key: key, since: f.since, loose: true}
+		fs.set(name, floor{key: key, since: f.since, loose: true})
 	}
 }
 
 // findFloor returns the floor of a key's table in the state that the tx began with. It reads the table's first row if need be.
-func (t tx) findFloor(key []byte) floor {
-	f := t.hot.floorAt(key, t.before)
+func (t tx) findFloor(key string) floor {
+	f := t.hot.floors.at(key, t.before)
 	name, named := nameOf(key)
 	if !named || f.key != "" && !f.loose {
 		return f
@@ -74,11 +95,6 @@ func (t tx) findFloor(key []byte) floor {
 		first.key = string(key)
 		break
 	}
-	t.hot.mu.Lock()
-	defer t.hot.mu.Unlock()
-	if t.hot.floors == nil {
-		t.hot.floors = map[tableName]floor{}
-	}
-	t.hot.floors[name] = first
+	t.hot.floors.set(name, first)
 	return first
 }

@@ -18,6 +18,8 @@ type tx struct {
 	// before is the position of the state that it started from.
 	before  Position
 	written map[string]hotRow
+	// read has the rows of that state that Get has returned. Some are read for each record, and many are then written.
+	read    map[string]hotRow
 	touched touchedTables
 	// least has the least key that has been set in each table.
 	least map[string]string
@@ -46,6 +48,7 @@ func (d *disk) begin(before Position) tx {
 		disk: d, hot: &d.hot, before: before, written: map[string]hotRow{}, touched: touchedTables{map[string]bool{}, map[bounds]bool{}},
 		least: map[string]string{}, scanned: scanned, unscanned: map[string][]string{}, stored: &seeker{from: d.db}, overlaid: &seeker{from: scanned},
 		own: &seeker{from: batchOnly{scanned}}, ahead: new(sync.WaitGroup), empty: new(sync.Map), old: map[string]uint64{}, yielded: new(row),
+		read: map[string]hotRow{},
 	}
 }
 
@@ -53,17 +56,28 @@ func (d *disk) begin(before Position) tx {
 func (t tx) Get(key []byte) ([]byte, bool) {
 	row, known := t.written[string(key)]
 	if !known {
-		row, known = t.hot.get(key, t.before)
+		row, known = t.read[string(key)]
 	}
 	if !known {
-		if string(key) < t.findFloor(key).key {
-			return nil, false
-		}
-		value, exists := t.stored.Get(key)
-		row = hotRow{value: slices.Clip(value), exists: exists, since: t.before}
-		t.hot.put(string(key), row)
+		name := string(key)
+		row = t.readBefore(name, key)
+		t.read[name] = row
 	}
 	return row.value, row.exists
+}
+
+// readBefore returns a row of the state that the tx began with. name is the key.
+func (t tx) readBefore(name string, key []byte) hotRow {
+	if row, known := t.hot.get(name, t.before); known {
+		return row
+	}
+	if name < t.findFloor(name).key {
+		return hotRow{}
+	}
+	value, exists := t.stored.Get(key)
+	row := hotRow{value: slices.Clip(value), exists: exists, since: t.before}
+	t.hot.put(name, row)
+	return row
 }
 
 // Set implements kv.Tx.
@@ -103,7 +117,7 @@ func (t tx) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
 			return show(key, value)
 		}
 		if isTable(lo, hi) && !t.touched.within(bounds{string(lo), string(hi)}) {
-			t.hot.tables.scan(t.stored, t.findFloor(lo), t.before, lo, hi)(yield)
+			t.hot.tables.scan(t.stored, t.findFloor(string(lo)), t.before, lo, hi)(yield)
 		} else {
 			t.showWrites(lo, hi).Scan(t.firstKey(lo), hi)(yield)
 		}
@@ -112,7 +126,7 @@ func (t tx) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
 
 // firstKey returns a key from lo on, before which the tx has no row that is not also before lo.
 func (t tx) firstKey(lo []byte) []byte {
-	f := t.findFloor(lo)
+	f := t.findFloor(string(lo))
 	if least, has := t.least[string(lo[:min(len(lo), scanGroup)])]; has {
 		f.key = min(f.key, least)
 	}

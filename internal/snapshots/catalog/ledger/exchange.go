@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -214,36 +215,56 @@ type Sifted struct {
 	Authors map[string]bool
 }
 
-func signedByAuthor(keyOf Keys, r kv.Reader, signed record.Signed, decoded *record.Record) bool {
-	key, known := keyOf(r, decoded.Site)
+// holdings remembers what a state says of the few logs and authors of a batch.
+type holdings struct {
+	r     kv.Reader
+	keyOf Keys
+	heads record.Vector
+	keys  map[string]ed25519.PublicKey
+}
+
+func holdingsOf(keyOf Keys, r kv.Reader) *holdings {
+	return &holdings{r: r, keyOf: keyOf, heads: record.Vector{}, keys: map[string]ed25519.PublicKey{}}
+}
+
+func (h *holdings) has(at record.Dot) bool {
+	if _, read := h.heads[at.Log]; !read {
+		h.heads[at.Log] = HeadOf(h.r, at.Log).Seq
+	}
+	return at.Seq <= h.heads[at.Log]
+}
+
+func (h *holdings) signedByAuthor(signed record.Signed, decoded *record.Record) bool {
+	key, known := h.keys[decoded.Site]
+	if !known {
+		if key, known = h.keyOf(h.r, decoded.Site); known {
+			h.keys[decoded.Site] = key
+		}
+	}
 	return known && signed.SignedBy(key)
 }
 
 // Verify checks the signatures of the steps that are new, so that Sift need not. Batches
 // that wait for each other can do this side by side, and it is half of a record's cost.
 func Verify(keyOf Keys, r kv.Reader, steps []Step) {
+	h := holdingsOf(keyOf, r)
 	for i, step := range steps {
-		if rec, err := steps[i].decode(); err == nil && rec.At.Seq > HeadOf(r, rec.At.Log).Seq {
-			steps[i].verified = signedByAuthor(keyOf, r, step.Record, rec)
+		if rec, err := steps[i].decode(); err == nil && !h.has(rec.At) {
+			steps[i].verified = h.signedByAuthor(step.Record, rec)
 		}
 	}
 }
 
 // Held counts the leading steps that bring the site nothing, and lack nothing. It returns their authors as Sift does.
 func Held(r kv.Reader, steps []Step) (held int, authors map[string]bool) {
-	heads, authors := record.Vector{}, map[string]bool{}
+	h, authors := holdingsOf(nil, r), map[string]bool{}
 	for ; held < len(steps) && Short(r, steps[held].After) == 0; held++ {
 		if len(steps[held].Record) == 0 {
 			continue
 		}
 		rec, err := steps[held].decode()
-		if err != nil {
+		if err != nil || !h.has(rec.At) {
 			break
-		}
-		if !heads.Has(rec.At) {
-			if heads[rec.At.Log] = HeadOf(r, rec.At.Log).Seq; !heads.Has(rec.At) {
-				break
-			}
 		}
 		authors[rec.Site] = false
 	}
@@ -253,7 +274,7 @@ func Held(r kv.Reader, steps []Step) (held int, authors map[string]bool) {
 // Sift lets a receiver keep duplicates and premature records out of its Raft log.
 func Sift(keyOf Keys, r kv.Reader, steps []Step) Sifted {
 	// taken has the logs that the steps so far would lengthen.
-	taken, sifted := record.Vector{}, Sifted{Authors: map[string]bool{}}
+	taken, h, sifted := record.Vector{}, holdingsOf(keyOf, r), Sifted{Authors: map[string]bool{}}
 	for i, step := range steps {
 		if Short(r, step.After.Beyond(taken)) > 0 {
 			sifted.Blocked = steps[i:]
@@ -267,11 +288,11 @@ func Sift(keyOf Keys, r kv.Reader, steps []Step) Sifted {
 			sifted.Ready = append(sifted.Ready, step) // for Receive to refuse
 			break
 		}
-		fresh := !taken.Has(rec.At) && rec.At.Seq > HeadOf(r, rec.At.Log).Seq
+		fresh := !taken.Has(rec.At) && !h.has(rec.At)
 		sifted.Authors[rec.Site] = sifted.Authors[rec.Site] || fresh
 		if fresh {
 			taken[rec.At.Log] = rec.At.Seq
-			if sifted.Verified == len(sifted.Ready) && (step.verified || signedByAuthor(keyOf, r, step.Record, rec)) {
+			if sifted.Verified == len(sifted.Ready) && (step.verified || h.signedByAuthor(step.Record, rec)) {
 				sifted.Verified++
 			}
 			sifted.Ready = append(sifted.Ready, step)

@@ -77,7 +77,8 @@ func Store(tx kv.Tx, s *table.State, a *Accepted) {
 	s.Arrived++
 	s.Counts.Records++
 	s.Clock = max(s.Clock, r.Clock)
-	tx.Set(table.Records.Key().Dot(r.At), append(binary.BigEndian.AppendUint64(nil, s.Arrived), a.signed...))
+	value := append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(a.signed)), s.Arrived), a.signed...)
+	kv.Insert(tx, table.Records.Key().Dot(r.At), value) // No record lies beyond the head of its log.
 	kv.Store(tx, table.Heads.Key().Log(r.At.Log),
 		&Head{Site: r.Site, Seq: r.At.Seq, Hash: a.signed.Hash(), Arrival: s.Arrived, Closed: a.after.Closed})
 }
