@@ -118,8 +118,6 @@ type Link struct {
 	lastReply, quickestReply time.Duration
 	// redundant means that the peer gets the same backlog sooner from another site.
 	redundant bool
-	// merit rises with each batch of that backlog which was new to the peer, and falls with each that was not.
-	merit int
 	// attempt counts the times that expected was taken back. A refusal of an
 	// earlier attempt's request has been dealt with already.
 	attempt int
@@ -347,7 +345,7 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 	if reply.Taken && x.size > 0 {
 		l.moved, l.lastReply = now, took
 	}
-	l.weigh(x, reply)
+	l.redundant = reply.Redundant && x.size > 0 && l.relayAll && l.backlog
 	switch {
 	case !l.backlog || l.redundant:
 		l.widened = 0
@@ -377,21 +375,6 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 	case restarted && ledger.Short(r, record.Vector{l.at.Log: 1}) > 0:
 		l.laggingSince = time.Time{} // Its first record says what it has lost, and it may not know of this site.
 	}
-}
-
-// weigh decides whether the link leaves a backlog to another site. Sites hold the records in somewhat different orders, so each
-// has redundant batches while another sends. One that has long been of use outlasts those, or neither would ever stop.
-func (l *Link) weigh(x *Exchange, reply *Reply) {
-	switch {
-	case !l.relayAll || !l.backlog:
-		l.merit = 0
-	case x.size == 0:
-	case reply.Redundant:
-		l.merit = max(l.merit-2, -1)
-	case reply.Taken:
-		l.merit = min(l.merit+1, 2*maxInFlight)
-	}
-	l.redundant = l.merit < 0
 }
 
 // Idle reports whether, as of the last reply, neither site lacks records of the other.
