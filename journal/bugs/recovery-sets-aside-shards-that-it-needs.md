@@ -14,6 +14,6 @@
 
 **Cost:** The node reads through those volumes before it takes new shards. Deleting the folder changes their inodes' times, so the node checks them again once, for at most a minute. No holes are punched in a volume that an operator has hard-linked either.
 
-**Left:** Links can't be made on a file system without them, or if `shards/` was a symbolic link to another one. The node logs that, and `disk add` of `set-aside-*/shards` still brings the packs back. Folders that an earlier release set aside need that too. With such a symbolic link on real processes, `disk add` brought everything back. Until then `status` named only `disk accept-loss` as a command.
+**Left:** Links can't be made on a file system without them, or if `shards/` was a symbolic link to another one. The node logs that, and `disk add` of `set-aside-*/shards` still brings the packs back. Folders that an earlier release set aside need that too. With such a symbolic link on real processes, `disk add` brought everything back. `status` [now gives that command](status-hid-shards-that-were-set-aside.md).
 
 **Rejected:** Leaving `shards/` in place, which would delete the only copy of the abandoned history's backups. A read-only kind of disk, which would need a second map and a second way to read.

@@ -180,7 +180,7 @@ func (k *Keeper) Report(r *roster.Report) {
 	last := k.reviews.recount.Load()
 	r.Space, r.Disks, r.Scrub = k.Shards.Space(), k.Shards.Disks(), k.scrubbed()
 	r.NoDisk, r.LeftBehind = !k.Shards.Registry.WasGivenDisk(), k.Shards.LeftBehind()
-	r.StuckOnFlash = k.Shards.Stuck()
+	r.StuckOnFlash, r.Unlinked = k.Shards.Stuck(), k.Shards.Unlinked()
 	r.Scrub.OldestUnchecked = k.scrubState.oldestUnchecked()
 	if last != nil {
 		r.Recounting, r.RecountedAt = last.misses(r.Disks), last.at

@@ -129,6 +129,18 @@ func (r *Repair) health(v *roster.View, summary packtable.Summary) Health {
 	return h
 }
 
+// nameUnlinked adds a problem for each folder of shards that a node has set aside and can't use, and reports whether there is any.
+func (h *Health) nameUnlinked(nodes []*roster.Node) (found bool) {
+	for _, n := range nodes {
+		for _, folder := range n.Report.Unlinked {
+			found = true
+			h.Problems = append(h.Problems, fmt.Sprintf("%s has set aside shards that packs may need; to use them, run: meshvault disk add %[1]s %s",
+				n.Name, folder))
+		}
+	}
+	return found
+}
+
 func (s *assessment) health(summary packtable.Summary) Health {
 	h := Health{
 		Spares: min(len(s.Where(func(n *roster.Node) bool { return n.Counts(0) }))-1, pack.Spares),
@@ -172,7 +184,9 @@ func (s *assessment) health(summary packtable.Summary) Health {
 			h.MovingPacks += c.packs
 		}
 	}
-	if h.Halted = s.halt != ""; h.Halted {
+	switch h.Halted = s.halt != ""; {
+	case h.UnreadablePacks+h.DamagedPacks > 0 && h.nameUnlinked(s.Nodes): // What is missing may be there, so no loss is to be accepted yet.
+	case h.Halted:
 		h.Problems = append(h.Problems, s.halt+"; bring that back, or if it is gone for good, run: "+AcceptLossCommand)
 	}
 	h.countPacks(h.DamagedPacks, "damaged beyond parity; the snapshots that need them are being looked for")

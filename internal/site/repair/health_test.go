@@ -36,3 +36,19 @@ func TestNodesThatCheckTheirDisksAreNotSaidToBeAway(t *testing.T) {
 		p.nodes[down].Up = false
 	}
 }
+
+func TestShardsThatWereSetAsideAreNamedBeforeAnyLossIsAccepted(t *testing.T) {
+	p := filled(6, nodeSize/2, 4, 6)
+	said := func() string {
+		s := p.assess()
+		s.halt = "disks are missing"
+		return strings.Join(s.health(packtable.Summary{Unaudited: 1}).Problems, "\n")
+	}
+	if !strings.Contains(said(), AcceptLossCommand) {
+		t.Errorf("with no such shards:\n%s", said())
+	}
+	p.nodes[1].Name, p.nodes[1].Report.Unlinked = "a-2", []string{"/data/set-aside-1/shards"}
+	if !strings.Contains(said(), "meshvault disk add a-2 /data/set-aside-1/shards") || strings.Contains(said(), AcceptLossCommand) {
+		t.Errorf("with them:\n%s", said())
+	}
+}

@@ -41,6 +41,8 @@ type Report struct {
 	NoDisk bool `cbor:",omitzero"`
 	// LeftBehind is the bytes of shards that have yet to move from its data folder to the disks that it was given.
 	LeftBehind int64 `cbor:",omitzero"`
+	// Unlinked has the folders of shards that it has set aside, and can't use until they are added as disks.
+	Unlinked []string `cbor:",omitzero"`
 	// StuckOnFlash is the bytes of shards that it has failed to move from flash to its disks.
 	StuckOnFlash int64 `cbor:",omitzero"`
 	// RefusesForFlash says that it has just led a round, which settled nothing because of such shards at the site.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -69,6 +70,7 @@ func SetAside(files vfs.FS, dir, aside string, move func(name string) error) err
 // punches no hole in a file that has another. What fails is tried again at the next start.
 func (s *Store) linkSetAside() error {
 	names, err := s.fs.List(s.cfg.Dir)
+	var unlinked []string
 	for _, name := range names {
 		if !strings.HasPrefix(name, AsidePrefix) {
 			continue
@@ -81,10 +83,25 @@ func (s *Store) linkSetAside() error {
 		failure := s.linkShards(aside)
 		if failure == nil {
 			failure = errors.Join(s.fs.Remove(mark), vfsutil.SyncDir(s.fs, aside))
+		} else {
+			unlinked = append(unlinked, s.fs.PathJoin(aside, defaultDir))
 		}
 		err = errors.Join(err, failure)
 	}
+	s.unlinked.Store(&unlinked)
 	return err
+}
+
+// Unlinked returns the folders of shards that were set aside, and that the store can use only once they are added as disks.
+func (s *Store) Unlinked() []string {
+	folders := s.unlinked.Load()
+	if folders == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(*folders), func(path string) bool {
+		_, err := s.fs.Stat(s.fs.PathDir(path))
+		return errors.Is(err, fs.ErrNotExist) || s.disks.at(path) != nil
+	})
 }
 
 // linkShards links the volumes of this lineage, and the files of the first release, which name none.

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"io/fs"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -125,8 +126,10 @@ func TestShardsThatWereSetAsideAreLinkedUntilThatSucceedsAndThenNoMore(t *testin
 	})
 	n.startAfresh()
 	expect(t, "shards without links", len(n.listed()), 0)
+	expect(t, "the folder to add", strings.Join(n.Unlinked(), " "), n.aside()+"/shards")
 	n.setFault(nil)
 	n.restartOn(n.config.FS)
+	expect(t, "folders to add", len(n.Unlinked()), 0)
 	n.expectAll()
 	n.drop(name)
 	check(t, n.Reclaim(t.Context(), true))

@@ -107,6 +107,8 @@ type Store struct {
 	resting bool
 	// stuck is what Stuck returns.
 	stuck atomic.Int64
+	// unlinked has the folders that linkSetAside has failed on.
+	unlinked atomic.Pointer[[]string]
 	// bringing holds a token while BringToDisks moves a run.
 	bringing  chan struct{}
 	mapDamage chan error
