@@ -92,6 +92,8 @@ type SnapshotsResponse struct {
 	Others    Others `cbor:",omitzero"`
 	// Sites are the members of the mesh, in one that has had a placement rule.
 	Sites []SiteNodes `cbor:",omitzero"`
+	// Unsettled, on the last page, says that the site's disks take no writes. Its newest snapshots may then be only in its data folders.
+	Unsettled bool `cbor:",omitzero"`
 }
 
 // ResolveRequest finds a snapshot that the site lists by its ID.

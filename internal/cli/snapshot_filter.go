@@ -113,5 +113,10 @@ func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.La
 		ask.OthersAmong = &api.LatestRequest{HostPattern: req.HostPattern, Dataset: req.Dataset, DatasetPattern: req.DatasetPattern}
 	}
 	listers := func(info *api.SnapshotInfo) []*client.Site { return n.listersFirst(site, info) }
-	return choose.Select(ctx, req, site.SnapshotsBeside(ctx, ask, cmp.Or(how.others, new(api.Others))), listers)
+	chosen, err := choose.Select(ctx, req, site.SnapshotsBeside(ctx, ask, cmp.Or(how.others, new(api.Others))), listers)
+	if err == nil && site.ListedUnsettled() {
+		n.messages.Printf("warning: the disks of site %s take no writes, so its newest snapshots may not be confirmed; "+
+			"they can be restored, but would be lost with its data folders", site.Name)
+	}
+	return chosen, err
 }

@@ -54,7 +54,9 @@ func (f *front) vouchedSnapshots(ctx context.Context, req *api.SnapshotsRequest)
 		err = store.Vouch(r, nodes, slices.Compact(slices.Sorted(slices.Values(hosts))))
 	})
 	if err == nil && len(resp.Next) == 0 {
-		err = f.Ingest.Gate.SettleShown(ctx)
+		var settled bool
+		settled, err = f.Ingest.Gate.SettleShown(ctx)
+		resp.Unsettled = !settled
 	}
 	return resp, err
 }

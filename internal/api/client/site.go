@@ -84,6 +84,8 @@ type Site struct {
 	// unsettled has the addresses that gave no answer to a change which another node has answered.
 	unsettled sync.Map
 	widened   atomic.Bool
+	// listedUnsettled is what ListedUnsettled returns.
+	listedUnsettled atomic.Bool
 
 	mu    sync.Mutex
 	nodes []*node

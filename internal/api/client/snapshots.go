@@ -39,12 +39,16 @@ func (s *Site) SnapshotsBeside(ctx context.Context, req api.SnapshotsRequest, ot
 				}
 			}
 			if len(page.Next) == 0 {
+				s.listedUnsettled.Store(page.Unsettled)
 				return
 			}
 			req.After = page.Next
 		}
 	}
 }
+
+// ListedUnsettled reports whether the last whole list of snapshots was api.SnapshotsResponse.Unsettled.
+func (s *Site) ListedUnsettled() bool { return s.listedUnsettled.Load() }
 
 // Resolve finds a snapshot, and checks that its record hashes to its ID.
 func (s *Site) Resolve(ctx context.Context, req api.ResolveRequest) (*api.ResolveResponse, error) {

@@ -91,7 +91,7 @@ func (s *Service) points(ctx context.Context, req *api.BucketPointsRequest) (*ap
 		return nil
 	})
 	if err == nil && len(resp.Next) == 0 {
-		err = s.Buckets.Gate.SettleShown(ctx)
+		_, err = s.Buckets.Gate.SettleShown(ctx)
 	}
 	return resp, err
 }

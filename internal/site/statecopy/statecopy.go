@@ -108,6 +108,9 @@ func (c *Copies) SettleForRead(ctx context.Context, at consensus.Position) error
 	return nil
 }
 
+// IsSettled reports whether this node knows a position to be settled. At a site without disks every position is.
+func (c *Copies) IsSettled(at consensus.Position) bool { return c.settled.Load() >= at || !c.OnDisks() }
+
 // RefusesForFlash reports whether shards that can't leave flash keep the rounds that this node leads from settling anything.
 func (c *Copies) RefusesForFlash() bool {
 	last := c.refusedForFlash.Load()
@@ -135,7 +138,7 @@ func (c *Copies) OnDisks() bool {
 // try fails with the refusal of one round.
 func (c *Copies) try(ctx context.Context, at consensus.Position) error {
 	view := c.Roster.View()
-	if c.settled.Load() >= at || !c.OnDisks() {
+	if c.IsSettled(at) {
 		return nil
 	}
 	// Any node can lead a round. They all ask the site's leader, so that they share its rounds.

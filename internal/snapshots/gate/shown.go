@@ -15,8 +15,8 @@ type shown struct {
 }
 
 // SettleShown returns once the snapshots that this node has shown would be listed again from the disks alone,
-// or the disks have refused that. It costs nothing while the catalog stays as it is.
-func (g *Gate) SettleShown(ctx context.Context) error {
+// or the disks have refused that, and reports which. It costs nothing while the catalog stays as it is.
+func (g *Gate) SettleShown(ctx context.Context) (settled bool, _ error) {
 	last := g.shown.Load()
 	g.group.View(func(r kv.Reader, at consensus.Position) {
 		if now := ledger.Now(r); last == nil || last.catalog != now {
@@ -24,5 +24,8 @@ func (g *Gate) SettleShown(ctx context.Context) error {
 			g.shown.Store(last)
 		}
 	})
-	return g.store.Copies.SettleForRead(ctx, last.at)
+	if err := g.store.Copies.SettleForRead(ctx, last.at); err != nil {
+		return false, err
+	}
+	return g.store.Copies.IsSettled(last.at), nil
 }

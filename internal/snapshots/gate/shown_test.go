@@ -24,7 +24,7 @@ func TestAListingGoesOnAtOnceWhenNoDiskTakesTheCopy(t *testing.T) {
 		}
 		for _, n := range s.Running() {
 			began := time.Now()
-			if err := s.Parts(n).Gate.SettleShown(t.Context()); err != nil || time.Since(began) > 3*time.Second {
+			if _, err := s.Parts(n).Gate.SettleShown(t.Context()); err != nil || time.Since(began) > 3*time.Second {
 				t.Errorf("a listing at %s took %v and gave %v", n.Name, time.Since(began), err)
 			}
 		}
