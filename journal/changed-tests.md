@@ -388,3 +388,5 @@ Three tests of open bugs in `internal/buckets` became tests of their fixes, with
 
 Two more changed with the fixes for clones and locks. The lock model has its upper bound back: a forgotten snapshot stays so unless a covering policy came first, in truth or by the dates. That is stricter.
 `TestEachCloneHasItsOwnHistory` expected a reinstalled host's old snapshots to go after three nights. It now demands that they stay for nine, and go at the tenth.
+
+The script for uploads of the same bytes gave way to `TestTheSameBytesAtOncePayOnce`. It could not have passed: it raised the quota in each round, until the sixteenth that is kept for small writes no longer left room for two copies. With that sixteenth added, it showed the bug on 0.6, and passed all 30 rounds with the fix.

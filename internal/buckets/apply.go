@@ -86,6 +86,9 @@ func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Chang
 		o.Content = o.file.Content
 		orders[i] = o
 	}
+	if err := s.checkElsewhere(ctx, id, a.delay, orders); err != nil {
+		return nil, err
+	}
 	if a.position.waits {
 		if err := s.callTurn(ctx, id, a.position, turnRequest{}); err != nil {
 			return nil, content.Explain(err)
@@ -112,7 +115,7 @@ func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.
 	if err != nil || len(spans) == 0 {
 		return nil, err
 	}
-	made, err := s.charge(ctx, id, "", 0, func(func(uint64) error) (*content.Held, uint64, error) {
+	made, err := s.charge(ctx, id, "", 0, func(content.Announce) (*content.Held, uint64, error) {
 		return s.content.Join(ctx, id.Owner, spans...)
 	})
 	if err != nil {

@@ -96,8 +96,9 @@ type arrival struct {
 	// asked says that the leader has been asked, as ask has it.
 	asked atomic.Bool
 	ask   func(bucket.Delay)
-	// position and err are set before answered is closed.
+	// delay, position and err are set before answered is closed.
 	answered chan struct{}
+	delay    bucket.Delay
 	position position
 	err      error
 	// decided says that the leader has ended the request's turn.
@@ -119,6 +120,7 @@ func (s *Store) Expect(ctx context.Context, id bucket.ID, key string) (_ context
 			if !delay.Left.IsZero() { // The view may be gone by the end of an election.
 				before = s.lately.seenBy(id, delay.Left)
 			}
+			a.delay = delay
 			a.position, a.err = s.arrive(id, key)
 			a.position.add(delay, before)
 			if close(a.answered); a.position.Queued != 0 {

@@ -12,7 +12,7 @@ import (
 
 // Meter holds hosts to their quotas. It is usage.Service.
 type Meter interface {
-	ChargeObject(ctx context.Context, host, kind string, size int64, store func(announce func(uint64) error) (added uint64, err error)) error
+	ChargeObject(ctx context.Context, host, kind string, size int64, store func(announce content.Announce) (added uint64, err error)) error
 	ChargeRecords(ctx context.Context, host, kind string, optional, needed uint64) error
 }
 

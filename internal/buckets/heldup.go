@@ -33,7 +33,7 @@ func (r *referee) judgeDelay(o *order, at position, t target, info bucket.Info) 
 	if last = last.with(r.drafted[t.object()]); at.InBody && o.replaces(info) && last.at > left && last.replaced == last.changed {
 		return true, nil
 	}
-	if body := (sentBody{t, o.etag()}); at.InBody && body.etag != "" && r.term.past.repeats(body, left, r.term.age()) {
+	if body := (sentBody{t, o.etag()}); at.InBody && body.etag != "" && r.term.past.repeats(body, left, last.at, r.term.age()) {
 		return false, nil
 	}
 	return false, errHeldUp

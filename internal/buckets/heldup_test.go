@@ -204,3 +204,60 @@ func TestAnElectionRefusesOnlyTheHeldUpWritesWhoseKeysHaveChanged(t *testing.T) 
 		})
 	}
 }
+
+// The client's second try goes into a cut. Its third gets through by another route, and it then writes the key again.
+func TestARefusedUploadThatHasBeenMadeSinceUndoesNoLaterWrite(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{Versioning: bucket.Enabled})
+		s.awaitFormat()
+		for _, meanwhile := range [][]string{{"other"}, {"repeated", "later"}} {
+			time.Sleep(time.Second)
+			delay := bucket.Delay{Left: time.Now(), InBody: true}
+			for _, etag := range meanwhile {
+				time.Sleep(time.Second)
+				s.apply(putOf("k", etag))
+			}
+			if err := s.arriveAfter(delay, putOf("k", "repeated")); !errors.Is(err, s3err.Rebuilding) {
+				t.Errorf("after %q a try got %v, and the key has %q", meanwhile, err, s.etagOf("k"))
+			}
+		}
+	})
+}
+
+func TestAWriteThatWasHeldUpUndoesNoLaterOneThatIsStillOnItsWay(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, meanwhile bucket.Change
+		answer            error
+		want              string
+	}{
+		"a put":                {nil, putOf("k", "later"), s3err.Rebuilding, "later"},
+		"a delete":             {nil, bucket.Delete{Key: "k"}, s3err.Rebuilding, ""},
+		"another key":          {nil, putOf("l", "later"), nil, "late"},
+		"a put before it left": {putOf("k", "earlier"), putOf("l", "later"), nil, "late"},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			a, _ := start(t, 2, bucket.Settings{})
+			b := a.other(1)
+			a.awaitFormat()
+			b.Eventually("the bucket", func() bool { return b.head().Exists })
+			time.Sleep(10 * time.Second)
+			release := b.holdSeals()
+			if c.before != nil {
+				b.apply(c.before)
+			}
+			time.Sleep(time.Second)
+			left := time.Now()
+			time.Sleep(time.Second)
+			b.apply(c.meanwhile)
+			time.Sleep(time.Second)
+			err := a.arriveAfter(bucket.Delay{Left: left}, putOf("k", "late"))
+			a.put("end", []byte("end"))
+			release()
+			b.await("end", "end")
+			if got := b.etagOf("k"); !errors.Is(err, c.answer) || got != c.want {
+				t.Errorf("the late write got %v, and the key has %q", err, got)
+			}
+			a.must(a.arriveAfter(bucket.Delay{}, putOf("k", "late"))) // A living client sends it again.
+		})
+	}
+}

@@ -176,7 +176,7 @@ func (r *referee) note(o *order, at position, info bucket.Info, made bucket.Edit
 		r.draft.NoteTraceless(t.inState())
 	}
 	m := mark{changed: at.Number, at: r.term.age()}
-	r.term.past.noteChange(r.id, m.at)
+	r.term.past.noteChange(sentBody{t, o.etag()}, m.at)
 	if at.Number == 0 || at.Term != r.term.id {
 		m.changed = r.term.numbered.Add(1)
 	} else if o.replaces(info) {

@@ -45,7 +45,8 @@ type sentBody struct {
 
 type refusal struct {
 	sentBody
-	at time.Duration
+	// at is when it was refused, and made when a write of those bytes was last made since, or zero.
+	at, made time.Duration
 }
 
 func (p *past) with(id bucket.ID, use func(*bucketPast)) {
@@ -65,8 +66,16 @@ func keepLast[T any](all []T, item T, most int) []T {
 	return append(all[max(len(all)+1-most, 0):], item)
 }
 
-func (p *past) noteChange(id bucket.ID, now time.Duration) {
-	p.with(id, func(b *bucketPast) { b.changed = now })
+// noteChange takes a change that has been made, and its body if it has one.
+func (p *past) noteChange(body sentBody, now time.Duration) {
+	p.with(body.bucket, func(b *bucketPast) {
+		b.changed = now
+		for i := range b.refusals {
+			if b.refusals[i].sentBody == body {
+				b.refusals[i].made = now
+			}
+		}
+	})
 }
 
 func (p *past) lastChange(id bucket.ID) (changed time.Duration) {
@@ -102,11 +111,14 @@ func (p *past) writesAt(id bucket.ID, when time.Duration) (had record.Vector, me
 
 // repeats reports whether a body was refused before the pause for which it is in doubt now. If not, it notes its refusal.
 // A slow client may pause in every try, and only one that has heard the refusal sends the same bytes after it.
-func (p *past) repeats(body sentBody, paused, now time.Duration) (repeats bool) {
+// But once any try has been made, the refusal is made up for. No other may then undo the target's last change, which was at changed.
+func (p *past) repeats(body sentBody, paused, changed, now time.Duration) (repeats bool) {
 	p.with(body.bucket, func(b *bucketPast) {
-		repeats = slices.ContainsFunc(b.refusals, func(r refusal) bool { return r.sentBody == body && r.at < paused && paused-r.at < repeatWithin })
+		repeats = slices.ContainsFunc(b.refusals, func(r refusal) bool {
+			return r.sentBody == body && r.at < paused && paused-r.at < repeatWithin && (r.made == 0 || r.made >= changed)
+		})
 		if !repeats {
-			b.refusals = keepLast(b.refusals, refusal{body, now}, rememberedRefusals)
+			b.refusals = keepLast(b.refusals, refusal{sentBody: body, at: now}, rememberedRefusals)
 		}
 	})
 	return repeats

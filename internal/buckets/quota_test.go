@@ -2,9 +2,11 @@ package buckets_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -106,6 +109,51 @@ func TestAHostAtItsQuotaCanWriteResticsLocksAndLittleElse(t *testing.T) {
 			}
 			if _, err := s.try(s.Follower(), bucket.Put{Key: fmt.Sprintf("locks/%064x", locks), Object: bucket.Object{Headers: map[string]string{"a": strings.Repeat("a", 1000)}}}); !errors.Is(err, s3err.Full) {
 				t.Errorf("a lock with no body got %v", err)
+			}
+		})
+	}
+}
+
+// putAtOnce uploads some objects together, at all nodes, and returns how many are confirmed.
+func (s site) putAtOnce(objects ...[]byte) (confirmed int) {
+	outcomes := make(chan error)
+	for i, data := range objects {
+		go func() {
+			staged, err := s.Parts(s.Nodes[i%len(s.Nodes)]).Buckets.Stage(s.t.Context(), id, bucket.Place{}, int64(len(data)), bytes.NewReader(data))
+			if err == nil {
+				staged.Release()
+			}
+			outcomes <- err
+		}()
+	}
+	for range objects {
+		if err := <-outcomes; err == nil {
+			confirmed++
+		} else if !errors.Is(err, s3err.Full) {
+			s.t.Error(err)
+		}
+	}
+	return confirmed
+}
+
+func TestTheSameBytesAtOncePayOnce(t *testing.T) {
+	for name, size := range map[string]int{"one window": 1 << 20, "several": 5 << 20} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, _ := start(t, 1, bucket.Settings{})
+			s.awaitFormat()
+			meshtest.Ask(s.Site, api.SetQuota, api.Quota{Name: "small", Hosts: []string{id.Owner}, NightlyBytes: uint64(size) * 7 / 2})
+			time.Sleep(time.Second)
+			s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if call.Path == "/store/put" { // No upload finds another's chunks stored.
+					time.Sleep(time.Second)
+				}
+				return handle()
+			})
+			if got := s.putAtOnce(slices.Repeat([][]byte{noise(1, size)}, 6)...); got != 6 {
+				t.Errorf("%d of 6 copies were confirmed", got)
+			}
+			if got := s.putAtOnce(noise(2, size)) + s.putAtOnce(noise(3, size)) + s.putAtOnce(noise(4, size)); got != 2 {
+				t.Errorf("%d more objects were confirmed, where 2 fit", got)
 			}
 		})
 	}

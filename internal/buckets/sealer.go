@@ -76,7 +76,7 @@ func (s *Store) interval(id bucket.ID) (interval time.Duration) {
 			interval = sealEvery
 		} else if last, _ := c.Snapshots.Lookup(r, h.Seal); len(last.Sites) > 1 || h.Backlog.Bytes >= s.stepBytes {
 			interval = sealAwaited
-		} else if slices.ContainsFunc(c.Mesh.Keepers(r, id.Owner), s.Replicator.Gossip.InContact) {
+		} else if slices.ContainsFunc(c.Mesh.Keepers(r, id.Owner), s.Gossip.InContact) {
 			interval = sealAwaited // The bytes of new objects cross even to a site that is behind, and only a seal names them.
 		} else {
 			interval = s.sealSlowly

@@ -21,7 +21,7 @@ func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size i
 	if refusal != nil {
 		return nil, refusal
 	}
-	staged, err := s.charge(ctx, id, bucket.ResticKind(at, size), size, func(announce func(uint64) error) (*content.Held, uint64, error) {
+	staged, err := s.charge(ctx, id, bucket.ResticKind(at, size), size, func(announce content.Announce) (*content.Held, uint64, error) {
 		source.Announce = announce
 		return s.content.Stage(ctx, source)
 	})
@@ -31,12 +31,12 @@ func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size i
 	return staged, nil
 }
 
-// storer stores some bytes, and returns how many that has added to the site. announce is as in content.Source.
-type storer func(announce func(uint64) error) (*content.Held, uint64, error)
+// storer stores some bytes, and returns how many that has added to the site.
+type storer func(announce content.Announce) (*content.Held, uint64, error)
 
 // charge calls store, which takes size bytes from a client, if the owner's quota allows. It counts what that adds to the site.
 func (s *Store) charge(ctx context.Context, id bucket.ID, kind string, size int64, store storer) (held *content.Held, err error) {
-	err = s.Meter.ChargeObject(ctx, id.Owner, kind, size, func(announce func(uint64) error) (added uint64, err error) {
+	err = s.Meter.ChargeObject(ctx, id.Owner, kind, size, func(announce content.Announce) (added uint64, err error) {
 		held, added, err = store(announce)
 		return added, err
 	})

@@ -21,6 +21,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
@@ -40,6 +41,7 @@ type Config struct {
 	Catalog    *catalog.Catalog
 	Gate       *gate.Gate
 	Replicator *replicate.Replicator
+	Gossip     *gossip.Gossip
 	Mux        *rpc.Mux
 	Client     *rpc.Client // for calls inside the site
 	Clock      *lockclock.Clock
@@ -56,6 +58,7 @@ type Store struct {
 	Config
 	Journal *journal.Journal
 	content *content.Store
+	panel   *gossip.Panel
 
 	// sending gathers this node's calls, and deciding the requests that it gets as the leader.
 	sending  lanes[*call]
@@ -108,6 +111,10 @@ func New(cfg Config) *Store {
 		content: content.New(content.Config{Group: cfg.Group, Store: cfg.Chunks, Gate: cfg.Gate, Replicator: cfg.Replicator}),
 	}
 	s.life, s.end = context.WithCancel(context.Background()) //nolint:gosec // Run calls it.
+	s.panel = cfg.Gossip.NewPanel()
+	s.panel.Patience = elsewherePatience
+	askChanged.Handle(cfg.Mux, s.serveChanged)
+	askChangedAtLeader.Handle(cfg.Mux, s.serveChangedAtLeader)
 	askLeader.Handle(cfg.Mux, s.serve)
 	askPosition.Handle(cfg.Mux, s.servePosition)
 	askTurn.Handle(cfg.Mux, s.serveTurn)
@@ -118,6 +125,7 @@ func New(cfg Config) *Store {
 // Run works until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	context.AfterFunc(ctx, s.end)
+	defer s.panel.Close()
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { s.content.Run(ctx) })

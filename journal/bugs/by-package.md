@@ -63,6 +63,7 @@
 - [Bytes that a quota had refused were confirmed by a second upload](refused-bytes-are-confirmed-past-the-quota.md)
 - [On a flaky network, a backup was refused for a quota of which its host had used half](repeated-upload-is-charged-again.md)
 - [restic could not write its lock after a backup had met the quota](restic-cannot-restore-at-the-quota.md)
+- [Uploads of the same bytes at the same time were each charged in full](same-bytes-at-once-are-charged-each.md)
 - [Uploads under the key of a saved backup counted against no quota](uploads-after-a-commit-escape-the-quota.md)
 - [S3 uploads that ended together at two sites each got the whole quota](uploads-at-two-sites-each-get-the-quota.md)
 - [`usage` leaves out a freed backup that another site took, with or without a quota](usage-omits-what-another-site-took.md)
@@ -104,6 +105,7 @@
 - [A site whose disks were quite full took 37,000 deletes and then no more](full-site-refuses-deletes-after-a-while.md)
 - [A site reported that it held a bucket of which it had no object](full-site-reports-itself-a-holder.md)
 - [A PUT that was given up at a stalled site beat a later one at another site](given-up-put-beat-another-sites.md)
+- [A write that was given up undid a later one that was still on its way from another site](given-up-write-undid-one-on-its-way.md)
 - [A bucket's hidden folder grew while it waited for a merge](hidden-folder-waits-for-a-merge.md)
 - [restic could not prune on a host that had filled a site](host-that-filled-a-site-cannot-lock.md)
 - [An interrupted `bucket revert` undoes later writes](interrupted-revert-undoes-later-writes.md)
@@ -113,6 +115,7 @@
 - [A PUT that was given up brings back a key that its client has deleted](late-put-undoes-a-delete-of-nothing.md)
 - [A removal of a bucket that was given up undid a later CreateBucket](late-removal-undid-a-creation.md)
 - [A long clash never ended while both sites wrote](long-clash-never-ends-while-both-sites-write.md)
+- [A refused upload could undo a later write even after another try of it had been made](made-upload-passed-again.md)
 - [A merge wrote deleted objects again, also over newer ones](merges-wrote-objects-again.md)
 - [MISSING and BEHIND left out writes that a site did not show](missing-and-behind-left-out-writes.md)
 - [A new keeper answered NoSuchBucket while a retired site handed the bucket over](new-keeper-denied-a-bucket-in-a-handover.md)
@@ -136,6 +139,7 @@
 - [A reverted bucket differed from its restore point in four small ways](revert-differed-from-its-point.md)
 - [A bucket could not be reverted while writes waited behind a lost object](revert-refused-behind-a-lost-object.md)
 - [A rolled-back site denied its objects once 16 other leaders had written](rolled-back-site-denies-objects-after-16-leaders.md)
+- [Uploads of the same bytes at the same time were each charged in full](same-bytes-at-once-are-charged-each.md)
 - [A site that could not switch to a seal looked up to date](site-that-cannot-switch-looked-up-to-date.md)
 - [A slow copy could not succeed at a busy site](slow-copy-fails-at-a-busy-site.md)
 - [A slow upload got 503 on every try at a busy site](slow-upload-never-passed-a-busy-site.md)
@@ -230,6 +234,7 @@
 - [A reply showed a host whether the site already had a chunk](reads-show-what-the-site-had.md)
 - [If a site goes down while `restore-hosts` runs, the hosts whose newest backup only it has get an older one, as `restored`, with exit 0 and no warning.](restore-hosts-ignores-site-that-goes.md)
 - [A backup that was saved was told that it was past its quota](saved-backup-refused-for-its-quota.md)
+- [While its disks refuse writes, a site lists a backup that it has not confirmed](site-lists-a-backup-that-it-has-not-confirmed.md)
 - [After a failover, `--wait-for 2` counts a site that was destroyed](wait-for-counts-a-destroyed-site.md)
 - [`backup --wait-for` went on waiting for a snapshot that had been forgotten](wait-for-never-ends-once-forgotten.md)
 
@@ -255,6 +260,7 @@
 ## internal/host/backup
 
 - [A backup of an idle home folder marks itself busy](backup-of-home-marks-itself-busy.md)
+- [A backup that started over exited 0 without a file that it had read](backup-that-starts-over-lacks-a-file.md)
 - [The packaged btrfs job saved a subvolume that was mounted below its folder as empty](btrfs-hook-leaves-out-mounted-subvolume.md)
 - [Each new btrfs snapshot stores again every folder that has a hard link](btrfs-snapshot-renumbers-hard-links.md)
 - [A mapped source hid a busy folder in silence](busy-live-folder-is-hidden-silently.md)
@@ -371,6 +377,7 @@
 - [A guest that starts just before `restore` replaces its disk writes to a deleted file](guest-started-just-before-restore-loses-its-disk.md)
 - [Without `/proc`, `image restore` writes the whole disk and then exits 1](image-restore-fails-without-proc.md)
 - [A restore took a mapped file for a guest's disk](mapped-file-is-taken-for-a-disk.md)
+- [`restore` replaced a disk in use](restore-replaces-a-disk-in-use.md)
 
 ## internal/host/disk/overlay
 
@@ -475,6 +482,7 @@
 - [`restore-hosts` leaves out a disk that the earlier release saved, if a later job found a stray file under its mount point.](restore-hosts-drops-disk-of-earlier-release.md)
 - [The mark of an interrupted restore stayed in the target after a later snapshot was restored](restore-mark-outlives-later-snapshot.md)
 - [A power cut after a restore onto an overlay lost its symlinks](restore-onto-an-overlay-loses-symlinks.md)
+- [`restore` replaced a disk in use](restore-replaces-a-disk-in-use.md)
 - [`restore --dry-run` did not list changes of mode](restore-resets-modes-unannounced.md)
 - [A restore strips the ACL of a file whose attributes the backup left out](restore-silent-on-attributes-left-out.md)
 - [A restore opened a folder that the backup could not read to its group](restore-strips-acl-of-unread-folder.md)
@@ -495,6 +503,7 @@
 
 - [An `after` script that asked at the terminal could hang, fail or stop the shell's job](after-cannot-always-borrow-the-terminal.md)
 - [At a terminal, `after` lost a Ctrl-C, left the key off, or died of a hang-up](after-spoils-the-terminal.md)
+- [An `after` script that hung could not be ended](after-that-hangs-cannot-be-ended.md)
 - [The first Ctrl-C killed a job's `after` script](ctrl-c-kills-the-after-script.md)
 - [A dump that asked for a password stayed stopped after `fg`](dump-that-asks-hangs-after-fg.md)
 
@@ -866,6 +875,7 @@
 - [A rack that was off for 20 s filled the site](short-rack-outage-fills-the-site.md)
 - [A site with a smaller node filled up with no forecast or alert](site-fills-with-no-forecast-or-alert.md)
 - [For a moment after a disk had gone, `status` counted its shards as spares](status-counts-a-disk-that-has-gone.md)
+- [`status` did not name the shards that a node had set aside and could not link](status-hid-shards-that-were-set-aside.md)
 - [A site of three refused backups after something else had filled one node's disk](stranger-on-one-disk-stopped-backups.md)
 - [Three nodes down stopped a site of seven or eight](three-down-stop-a-site-of-eight.md)
 
@@ -901,6 +911,7 @@
 - [A scrub that had skipped shards was reported as finished](scrub-skips-in-silence.md)
 - [The look for rot under a small backup read only one copy](small-backup-confirmed-on-rotten-parity.md)
 - [A mount that had already stalled kept its node from starting](stalled-mount-kept-node-from-starting.md)
+- [`status` did not name the shards that a node had set aside and could not link](status-hid-shards-that-were-set-aside.md)
 - [A site of three refused backups after something else had filled one node's disk](stranger-on-one-disk-stopped-backups.md)
 - [An upgraded node forgot its old disk if that was not mounted](upgrade-forgets-unmounted-shards.md)
 - [An upgraded site that first started without its flash deleted its shards](upgrade-on-unmounted-flash-deletes-shards.md)
@@ -1261,6 +1272,7 @@
 - [Imports of single folders all joined a central job with a wildcard](imports-of-single-folders-join-a-wildcard-job.md)
 - [`restore --include '*.pdf'` exits 0 and says "verified" without a word about a folder that the backup could not read.](include-silent-on-unread-folder.md)
 - [`job run --wait` exited 0 although the job failed on a copy of the host](job-run-hears-one-clone.md)
+- [A killed run skipped its hook after, and its retry ran beside its hook before](killed-run-skips-after-and-doubles-before.md)
 - [The kit knew only the founding nodes](kit-never-learns-added-nodes.md)
 - [`latest` gave the earlier sibling although the host kept its cache](latest-earlier-sibling.md)
 - [`latest:/srv` gave only a part once a central job had been narrowed](latest-path-gives-part-of-a-narrowed-job.md)
@@ -1434,6 +1446,7 @@
 
 ## test/fixed/agents
 
+- [A killed run skipped its hook after, and its retry ran beside its hook before](killed-run-skips-after-and-doubles-before.md)
 - [A wildcard in a mapped snapshot passed over a mounted disk](mapped-wildcard-misses-a-mounted-disk.md)
 - [A job's wildcard lost an unmounted disk behind a symlink or under `--map-path`](wildcard-still-loses-a-linked-or-mapped-disk.md)
 
@@ -1687,7 +1700,6 @@
 
 - [While a snapshot's file list was lost, a site freed no data of its host, not even of later backups](lost-locked-snapshot-keeps-garbage.md)
 - [A rebuilt site refused all of S3 while any third site was away](rebuilt-site-refuses-buckets-while-a-third-is-away.md)
-- [Uploads of the same bytes at the same time are each charged in full](same-bytes-at-once-are-charged-each.md)
 - [A dump from zstd at levels 10 to 12 can cross whole every night](zstd-at-level-12-crosses-whole.md)
 
 ## test/lab/checker

@@ -55,7 +55,8 @@ type book struct {
 	// beyondShare has the bytes of the small objects that each host has written since it went beyond its share, by kind.
 	beyondShare map[string]map[string]uint64
 	// locks has the hosts that have written locks beyond their quotas.
-	locks map[string]spared
+	locks  map[string]spared
+	copies copies
 }
 
 // newBook returns the book of the leader whose mandate is given.

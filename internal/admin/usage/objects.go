@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -53,39 +54,73 @@ type object struct {
 	Records bool `cbor:",omitzero"`
 	// Kind is its bucket.ResticKind.
 	Kind string `cbor:",omitzero"`
+	// Chunks are those of Added that the leader has not been told of, if the host has a quota.
+	Chunks []storedChunk `cbor:",omitzero"`
 }
 
-var objectMethod = rpc.Method[object, rpc.Empty]{Path: "/usage/object", Allow: rpc.SiteNodes}
+// objectReply says how much of an Unfinished object's Added was not counted, since another upload has just paid for it.
+type objectReply struct {
+	Excused uint64 `cbor:",omitzero"`
+}
+
+// Announce takes blocks that an upload is about to store. unfinished says that its client has more to send.
+type Announce = func(blocks []block.Block, unfinished bool) error
+
+// upload is what a node keeps of an object while it is being stored.
+type upload struct {
+	mu                 sync.Mutex
+	announced, excused uint64
+	untold             []storedChunk
+}
+
+var objectMethod = rpc.Method[object, objectReply]{Path: "/usage/object", Allow: rpc.SiteNodes}
 
 // ChargeObject calls store if the host may write an object of that size, and counts what that adds, even if it fails.
 // The object must not be confirmed after an error. That is rpc.Full for a host beyond its quota or its share.
 //
-// While the client has more to send, store must announce bytes before it stores them, or another write could reuse them for nothing.
-func (s *Service) ChargeObject(ctx context.Context, host, kind string, size int64, store func(announce func(uint64) error) (added uint64, err error)) error {
+// store must announce a client's bytes before it stores them, or another write could reuse them for nothing.
+func (s *Service) ChargeObject(ctx context.Context, host, kind string, size int64, store func(Announce) (added uint64, err error)) error {
 	o := &object{Host: host, Kind: kind, Size: uint64(size)}
 	if _, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, o); err != nil {
 		return err
 	}
-	var announced atomic.Uint64
-	announce := func(bytes uint64) error {
-		if !s.HasQuota(host) || s.Group.Format() < 5 {
-			return nil
-		}
-		_, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, &object{Host: host, Added: bytes, Unfinished: true})
-		if err == nil {
-			announced.Add(bytes)
-		}
-		return err
-	}
-	var failure error
-	if o.Added, failure = store(announce); o.Added == 0 && (failure != nil || size == 0 || !s.HasQuota(host)) {
+	var u upload
+	added, failure := store(func(blocks []block.Block, unfinished bool) error {
+		return s.announce(ctx, host, &u, blocks, unfinished)
+	})
+	if added == 0 && (failure != nil || size == 0 || !s.HasQuota(host)) {
 		return failure
 	}
-	o.Stored, o.Announced = true, min(announced.Load(), o.Added)
+	o.Added = added - min(added, u.excused)
+	o.Stored, o.Announced = true, min(u.announced, o.Added)
 	if failure != nil { // The rest of it has reused nothing.
 		o.Size = min(o.Size, o.Added)
+	} else {
+		o.Chunks = u.untold
 	}
 	return cmp.Or(failure, s.chargeStored(ctx, o))
+}
+
+// announce has the leader count an unfinished upload's blocks at once. The last ones are counted with the object.
+func (s *Service) announce(ctx context.Context, host string, u *upload, blocks []block.Block, unfinished bool) error {
+	if !s.HasQuota(host) || s.Group.Format() < 5 {
+		return nil
+	}
+	chunks, size := chunksOf(blocks)
+	if !unfinished {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.untold = append(u.untold, chunks...)
+		return nil
+	}
+	reply, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, &object{Host: host, Added: size, Unfinished: true, Chunks: chunks})
+	if err != nil {
+		return err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.announced, u.excused = u.announced+size-reply.Excused, u.excused+reply.Excused
+	return nil
 }
 
 // chargeStored outlasts ctx, since hanging up must not save a client the charge.
@@ -123,15 +158,15 @@ func (s *Service) ChargeRecords(ctx context.Context, host, kind string, optional
 }
 
 // chargeObject judges an object by its size as it came, as charge does. It does so again after it is stored, since others may have overtaken it.
-func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) {
+func (l *book) chargeObject(ctx context.Context, o *object) (*objectReply, error) {
 	if o.Unfinished {
-		return nil, l.countUnfinished(ctx, o)
+		return l.countUnfinished(ctx, o)
 	}
 	if !o.Records && (o.Stored || o.Added > 0) {
-		return nil, l.settleObject(ctx, o)
+		return &objectReply{}, l.settleObject(ctx, o)
 	}
 	space := l.Space(ctx)
-	return nil, l.look(func(r kv.Reader) error {
+	return &objectReply{}, l.look(func(r kv.Reader) error {
 		if quota := loadQuotas(r).of(o.Host); quota != nil && (o.Size > 0 || !o.Records) {
 			if !l.objectFits(r, o, quota, l.account(r, o.Host), nothing) && !l.sparesLock(o, quota) {
 				return errObjectOverQuota(o.Host, quota)
@@ -150,11 +185,13 @@ func (l *book) settleObject(ctx context.Context, o *object) error {
 	c, own := &claim{book: l, host: o.Host}, &attempt{ID: attemptID{l.Catalog.Site, record.NewKey()}, Last: clock.Now()}
 	counted, mustRecord := false, false
 	end := func(r kv.Reader, saved bool) {
-		hour, hasQuota := l.count(r, o.Host, o.Added-o.Announced, saved), loadQuotas(r).of(o.Host) != nil
+		quota := loadQuotas(r).of(o.Host)
+		added := o.Added - min(o.Added-o.Announced, l.copies.excuse(o.Host, quota, o.Chunks))
+		hour, hasQuota := l.count(r, o.Host, added-o.Announced, saved), quota != nil
 		if saved && o.Announced > 0 {
 			l.account(r, o.Host).finish(hour, o.Announced)
 		}
-		reuses := hasQuota && saved && l.account(r, o.Host).reuse(hour, o.Size-min(o.Size, o.Added))
+		reuses := hasQuota && saved && l.account(r, o.Host).reuse(hour, o.Size-min(o.Size, added))
 		counted, mustRecord = true, reuses || hasQuota && o.Added > 0
 		if l.ending[o.Host] = slices.DeleteFunc(l.ending[o.Host], func(a *attempt) bool { return a == own }); len(l.ending[o.Host]) == 0 {
 			delete(l.ending, o.Host)
@@ -208,12 +245,14 @@ func (l *book) heldBack(r kv.Reader, quota *api.Quota) uint64 {
 	return quota.NightlyBytes / uint64(max(1, len(l.Catalog.Mesh.MemberNames(r))-1)) / steps //nolint:forbidigo // a host may write at any member
 }
 
-func (l *book) countUnfinished(ctx context.Context, o *object) error {
+func (l *book) countUnfinished(ctx context.Context, o *object) (*objectReply, error) {
+	reply := &objectReply{}
 	_ = l.look(func(r kv.Reader) error {
-		l.count(r, o.Host, o.Added, false)
+		reply.Excused = min(o.Added, l.copies.excuse(o.Host, loadQuotas(r).of(o.Host), o.Chunks))
+		l.count(r, o.Host, o.Added-reply.Excused, false)
 		return nil
 	})
-	return l.keep(ctx, o.Host)
+	return reply, l.keep(ctx, o.Host)
 }
 
 // checkObjectsShare lets a host that is beyond its share write small objects, up to one part in spareFactor of the site's room.
@@ -244,7 +283,7 @@ func (l *book) objectFits(r kv.Reader, o *object, quota *api.Quota, all account,
 	return spent+o.Size+min(o.Size*spareFactor, quota.NightlyBytes/spareFactor) <= quota.NightlyBytes
 }
 
-// spared is what sparesLock has let through since a time.
+// spared is what a host has not had to pay for since a time.
 type spared struct {
 	since time.Time
 	bytes uint64

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -19,7 +20,7 @@ func overlapping(t *testing.T, site *meshtest.Site, size int64, added ...uint64)
 	errs := make(chan error)
 	for i, bytes := range added {
 		go func() {
-			errs <- site.Lead().Meter.ChargeObject(t.Context(), "h", "", size, func(func(uint64) error) (uint64, error) {
+			errs <- site.Lead().Meter.ChargeObject(t.Context(), "h", "", size, func(usage.Announce) (uint64, error) {
 				time.Sleep(time.Duration(i+1) * time.Second)
 				return bytes, nil
 			})
@@ -99,7 +100,7 @@ func TestWritesThatEndTogetherAtSeveralSitesShareOneQuota(t *testing.T) {
 			for i := range c.each * len(sites) {
 				meter := sites[i%len(sites)].Lead().Meter
 				writes.Go(func() {
-					err := meter.ChargeObject(t.Context(), host, "", int64(c.size), func(func(uint64) error) (uint64, error) { return uint64(c.size), nil })
+					err := meter.ChargeObject(t.Context(), host, "", int64(c.size), func(usage.Announce) (uint64, error) { return uint64(c.size), nil })
 					if err == nil {
 						confirmed.Add(1)
 					} else if rpc.CodeOf(err) != rpc.Full {
@@ -139,7 +140,7 @@ func TestAWriteThatEndsAtACutOffNodeDoesNotWaitForItsCharge(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		var cut time.Time
-		err := node.Meter.ChargeObject(ctx, "h", "", mib, func(func(uint64) error) (uint64, error) {
+		err := node.Meter.ChargeObject(ctx, "h", "", mib, func(usage.Announce) (uint64, error) {
 			site.Cut(node.Index)
 			cut = time.Now()
 			cancel()

@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
@@ -35,9 +36,12 @@ type Source struct {
 	// serve to find the object from which it derives, so wrong or zero ones only cost bytes.
 	At     bucket.Place
 	Sealed tree.State
-	// Announce, if set, is told of the bytes that are about to be added to the site before the stream has ended.
-	Announce func(bytes uint64) error
+	// Announce may be nil.
+	Announce Announce
 }
+
+// Announce is told of blocks that are about to be added to the site, and whether their stream has yet to end.
+type Announce = func(blocks []block.Block, unfinished bool) error
 
 // Stage stores the bytes of a stream, and offers them to the other sites meanwhile. It returns
 // how many bytes that has added to the site, after compression and before coding, even if it fails.

@@ -130,12 +130,12 @@ func (w *writer) put(pieces []piece, position uint64) (err error) {
 	return nil
 }
 
-// announce tells the source of the blocks of a window that ends at a position, unless the stream ends there.
+// announce tells the source of the blocks of a window that ends at a position.
 func (w *writer) announce(blocks []block.Block, position uint64) error {
-	if w.source == nil || w.source.Announce == nil || position >= uint64(w.source.Size) {
+	if w.source == nil || w.source.Announce == nil {
 		return nil
 	}
-	return w.source.Announce(uint64(sizeOf(blocks)))
+	return w.source.Announce(blocks, position < uint64(w.source.Size))
 }
 
 func sizeOf(blocks []block.Block) (size int) {

@@ -148,7 +148,7 @@ func Open(cfg Config) (*Parts, error) {
 	})
 	p.Buckets = buckets.New(buckets.Config{
 		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Log: log,
-		Clock: clock, Meter: p.Meter, Sealer: cfg.Credentials.Sealer(),
+		Gossip: p.Gossip, Clock: clock, Meter: p.Meter, Sealer: cfg.Credentials.Sealer(),
 	})
 	p.Surplus = surplus.New(surplus.Config{
 		Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Client: client, CheckRot: p.Gate.CheckRot, Health: chunks.Health,
