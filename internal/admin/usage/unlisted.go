@@ -55,7 +55,8 @@ func (l *book) unsaved(ctx context.Context, _ *rpc.Empty) (*map[string]Unlisted,
 
 // followUnlisted leaves little for a request to read.
 func (l *book) followUnlisted(ctx context.Context) {
-	for mark := (follow.Mark{}); wait.Sleep(ctx, follow.Pause); {
+	var mark follow.Mark
+	follow.InTurns(ctx, func() {
 		var due bool
 		_ = l.look(func(r kv.Reader) error {
 			hosts, all, next := unlistedChanges.Since(r, mark)
@@ -67,7 +68,7 @@ func (l *book) followUnlisted(ctx context.Context) {
 		if due {
 			_, _ = l.unsaved(ctx, nil) // It fails only if ctx has ended.
 		}
-	}
+	})
 }
 
 // copyTouched brings the copies of the attempts up to date, and returns the hosts whose copies may have changed.

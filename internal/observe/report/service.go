@@ -21,7 +21,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Config is what a node's report is made from.
@@ -170,9 +169,9 @@ func (s *Service) Run(ctx context.Context) {
 	defer leading.Wait()
 	leading.Go(func() { s.noteSizes(ctx) })
 	leading.Go(func() { s.tidyFailures(ctx) })
-	for wait.Sleep(ctx, follow.Pause) {
+	follow.InTurns(ctx, func() {
 		s.Group.Look(func(r kv.Reader) { s.figures.follow(r, clock.Now().UTC()) })
-	}
+	})
 }
 
 func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {

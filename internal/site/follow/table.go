@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
@@ -12,8 +11,6 @@ import (
 const (
 	// Leeway is how many changed subjects background work leaves for the next request to read. A small site so does none.
 	Leeway = 250
-	// Pause lies between two turns of that work, so that the several changes of one backup cost one read.
-	Pause = 2 * time.Second
 
 	// readers share the subjects, each with at least leastShare of them.
 	readers, leastShare = 4, 32
