@@ -183,6 +183,9 @@ func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, rest [
 		data, _ := segment.Encode(nil, nil, opened, effort)
 		return &body{segment: s, data: data}, nil
 	}
+	if old {
+		r.served.encodings.Add(1)
+	}
 	blocks, err := r.storedBlocks(ctx, rest)
 	if err != nil {
 		return nil, err

@@ -43,6 +43,9 @@ func (r *Replicator) source() archive.Source {
 
 // serveSegment returns a body that this node has at hand, or else has it encoded.
 func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*segmentReply, error) {
+	if req.Old {
+		r.served.segments.Add(1)
+	}
 	if req.Segment == nil || req.Segment.Validate() != nil || len(req.Segment.Spans) == 0 {
 		return r.serveHere(ctx, req)
 	}

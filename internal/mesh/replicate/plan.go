@@ -57,6 +57,7 @@ func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planRepl
 	}
 	began, key := time.Now(), planRequest{Root: req.Root, Base: req.Base}
 	if req.Old && req.Skip == 0 { // A later page has been made ahead.
+		r.served.plans.Add(1)
 		if err := r.oldPlanners.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}

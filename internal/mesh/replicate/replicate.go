@@ -95,9 +95,10 @@ type Replicator struct {
 	// offers are those of the backups that run at this node.
 	offers offerLog
 	// plans and diffs are those that this node is making a page at a time, for other sites and for its own.
-	plans walks[planRequest, *planReply]
-	diffs walks[diff, *settleResult]
-	open  openRuns
+	plans  walks[planRequest, *planReply]
+	diffs  walks[diff, *settleResult]
+	open   openRuns
+	served served
 	// limits are the rate caps in force now.
 	limits atomic.Pointer[[]api.Limit]
 	// returned are the retired sites that are in contact with this one's leader.
@@ -183,6 +184,7 @@ func (r *Replicator) Run(ctx context.Context) {
 		r.plans.expire(time.Now().Add(-walkLife))
 		r.diffs.expire(time.Now().Add(-walkLife))
 		r.retireOffers()
+		r.served.report(r.Log, time.Now())
 		if !r.Group.Rest(ctx, followEvery) {
 			return
 		}

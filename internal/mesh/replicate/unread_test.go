@@ -26,18 +26,18 @@ func testRecordsComeFirst(t *testing.T, silent bool) {
 	origin, returned := sites[0], sites[1]
 	m.Cut(origin.Site, returned.Site)
 	commitNights(t, origin, hosts, nights)
-	turn := make(chan struct{}, 1)
-	var stopped, asked atomic.Bool
+	healed := time.Now()
 	returned.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
-		if request, ok := call.Body.(*gossip.Request); ok && len(request.Batch.Steps) > 0 { // The site takes its time over each batch.
-			turn <- struct{}{}
-			defer func() { <-turn }()
-			if wait.Sleep(ctx, 400*time.Millisecond); stopped.Load() {
-				return rpc.Errorf(rpc.Unavailable, "no more records")
-			}
+		first := firstRecord(call)
+		if first > 0 { // The records come at 2,000 a second.
+			wait.Sleep(ctx, time.Second+time.Duration(first)*time.Second/2000-time.Since(healed))
+		}
+		if silent && first > hosts {
+			return rpc.Errorf(rpc.Unavailable, "no more records")
 		}
 		return handle()
 	})
+	var asked atomic.Bool
 	origin.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
 		if request, ok := call.Body.(*gossip.Request); ok {
 			request.Pull = nil
@@ -48,15 +48,21 @@ func testRecordsComeFirst(t *testing.T, silent bool) {
 		}
 		return handle()
 	})
-	heardOf := func() (pending int64) {
-		returned.View(func(r kv.Reader) { pending = returned.Catalog.Snapshots.Counts(r).Pending })
-		return pending
-	}
 	m.Heal()
-	returned.Eventually("the first records", func() bool { return heardOf() > 0 })
-	stopped.Store(silent)
 	returned.Eventually("the first plan", asked.Load)
-	if heard := heardOf(); heard < hosts*nights*3/4 != silent {
-		t.Errorf("it asked for a plan when it had heard of %d of %d snapshots", heard, hosts*nights)
+	returned.View(func(r kv.Reader) {
+		if heard := returned.Catalog.Snapshots.Counts(r).Pending; heard < hosts*nights*3/4 != silent {
+			t.Errorf("it asked for a plan after %v, when it had heard of %d of %d snapshots", time.Since(healed), heard, hosts*nights)
+		}
+	})
+}
+
+// firstRecord returns the place in its log of the first record that a call brings, or zero.
+func firstRecord(call rpc.Request) uint64 {
+	if request, ok := call.Body.(*gossip.Request); ok && len(request.Batch.Steps) > 0 {
+		if r, err := request.Batch.Steps[0].Record.Decode(); err == nil {
+			return r.At.Seq
+		}
 	}
+	return 0
 }
