@@ -17,6 +17,8 @@ Killing the dead run's whole session was the first idea. That would end a helper
 
 The process that settles does not wait for the lock of a run that the agent has seen die. The kernel keeps that lock while a thread waits for a frozen disk, which only the hook after would thaw. Such a process never returns to its code, so it can't commit.
 
+The first version lost data. A job that saves `/` saves its own debt, so a restored host ran the hook after, which [deleted the restored dump](bugs/restored-host-runs-the-hook-after.md). A hook after that restarts the host would also have run at every start. It is now not repeated across a restart.
+
 ## What it costs
 
 A run with hooks syncs a small file three times. If the hook after has begun, and nobody has seen it end, it runs again: twice is safer than never. Outside Linux the hook after runs, but a hook that the dead run has left is not found. A job in a config file has no agent, and still skips `after` in a crash.

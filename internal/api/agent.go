@@ -56,6 +56,8 @@ type AgentJob struct {
 	Sum uint64
 	// Encoded is a CentralJob in CBOR, so that an agent can refuse one with a field that it does not know.
 	Encoded []byte `cbor:",omitzero"`
+	// Knew has, by site, the revision of the last change that this state takes in.
+	Knew map[string]uint64 `cbor:",omitempty" json:",omitempty"`
 	// Age, in a poll, is how long the agent has had this state, or zero if it does not know.
 	Age time.Duration `cbor:",omitzero" json:"-"`
 }

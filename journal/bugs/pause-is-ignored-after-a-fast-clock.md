@@ -6,10 +6,12 @@
 
 **Cause:** Revisions of sites that are apart are ordered by their clocks, and a site tells nothing to an agent with a higher one. It had been so since central jobs began.
 
-**Fix:** An agent says how long it has had each version. A change that was made since then wins, and is sent with the agent's revision plus one, so the fast site can't bring its own back. That compares two lengths of time, and no two clocks. A third site's change is dated by the difference that the sites have measured.
+**Fix:** An agent says how long it has had each version. A change that was made since then wins, if the agent's version did not know of it, and is sent with the agent's revision plus one, so the fast site can't bring its own back. That compares two lengths of time, and no two clocks. A third site's change is dated by the difference that the sites have measured.
 
 The first idea was to raise the job's revision above any that an agent has shown. One host could then have exhausted the revisions for all, and an agent that connects after the change would still have ignored it.
 
-**Test:** `test/fixed/run agents/pause-is-ignored-after-a-fast-clock`, and `TestAChangeReplacesAnEarlierOneFromAFastClock` in `internal/admin/jobs`.
+The first fix went by the times alone. A model that wrote none of the code then set a job under a fast clock and put that right. A site that was behind took that old change for a new one, and undid a pause. So each version now names the last change of each site that it takes in, and clocks only ever order changes that were made apart.
 
-**Cost:** A field in the poll. An agent of 0.6 does not send it, and behaves as before. If a host's clock jumps ahead while its agent is down, a site that is behind can give it an older version, until the sites are in contact.
+**Test:** `test/fixed/run agents/pause-is-ignored agents/lagging-site`, `TestASiteThatIsBehindTellsAnAgentNothing` and `TestAChangeReplacesAnEarlierOneFromAFastClock` in `internal/admin/jobs`.
+
+**Cost:** Two fields in the poll. An agent of 0.6 does not send them, and behaves as before.

@@ -53,8 +53,8 @@ type job struct {
 	change
 	// wider is the change's Wider, opened.
 	wider *api.CentralJob
-	// changedAt has the time of each site's last change, by that site's clock.
-	changedAt map[string]time.Time
+	// bySite has each site's last change, whose Time is by that site's clock.
+	bySite map[string]change
 }
 
 type version struct {
@@ -84,7 +84,7 @@ func (all Patterns) Match(host string) bool {
 func Load(c *catalog.Catalog, r kv.Reader) *Book {
 	b := &Book{jobs: map[string]*job{}}
 	of := func(name string) *job {
-		b.jobs[name] = cmp.Or(b.jobs[name], &job{changedAt: map[string]time.Time{}})
+		b.jobs[name] = cmp.Or(b.jobs[name], &job{bySite: map[string]change{}})
 		return b.jobs[name]
 	}
 	for s := range settings.All(r, changeTopic) {
@@ -93,7 +93,7 @@ func Load(c *catalog.Catalog, r kv.Reader) *Book {
 		if kv.Unmarshal(s.Value, &last) != nil {
 			continue
 		}
-		if of(name).changedAt[site] = last.Time; last.Revision <= of(name).Revision {
+		if of(name).bySite[site] = last; last.Revision <= of(name).Revision {
 			continue
 		}
 		of(name).change, of(name).wider = last, nil

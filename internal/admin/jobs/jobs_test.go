@@ -105,7 +105,11 @@ func TestASiteThatIsBehindTellsAnAgentNothing(t *testing.T) {
 	a.now = a.now.AddDate(1, 0, 0) // Its clock is wrong.
 	says := func(s *site, held []api.AgentJob, want string) []api.AgentJob {
 		t.Helper()
-		changed, dropped := jobs.Load(s.Catalog, s.tx).News(jobs.Agent{Host: "web-1", Held: held})
+		for i := range held { // However wrong the clocks, so that each change seems newer than the agent's.
+			held[i].Age = time.Hour
+		}
+		justNow := func(string, time.Time) (time.Duration, bool) { return 0, true }
+		changed, dropped := jobs.Load(s.Catalog, s.tx).News(jobs.Agent{Host: "web-1", Held: held, Ago: justNow})
 		if got := fmt.Sprint(len(changed), len(dropped)); got != want {
 			t.Fatalf("site %s says %s, want %s", s.Site, got, want)
 		}

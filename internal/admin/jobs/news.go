@@ -30,37 +30,43 @@ func (b *Book) News(a Agent) (changed, dropped []api.AgentJob) {
 			continue
 		}
 		delete(has, name)
-		if sent := v.agent; sent.Revision > old.Revision {
-			changed = append(changed, sent)
-		} else if sent.Sum != old.Sum {
-			if sent.Revision = b.jobs[name].replacing(old, a); sent.Revision > 0 {
+		if sent := v.agent; sent.Revision > old.Revision || sent.Sum != old.Sum {
+			if sent, replaces := b.jobs[name].replacing(old, sent, a); replaces {
 				changed = append(changed, sent)
 			}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(has)) {
 		if old := has[name]; old.Sum != 0 && b.jobs[name] != nil {
-			if revision := b.jobs[name].replacing(old, a); revision > 0 {
-				dropped = append(dropped, api.AgentJob{Name: name, Revision: revision})
+			if sent, replaces := b.jobs[name].replacing(old, api.AgentJob{Name: name}, a); replaces {
+				dropped = append(dropped, sent)
 			}
 		}
 	}
 	return changed, dropped
 }
 
-// replacing returns the revision under which the job takes the place of what an agent has, or zero if it must not.
-// A fast clock gives too high a revision. So a change that was made after the agent got its version wins whatever its
-// revision, and is sent above the agent's. That keeps the fast site from bringing its own back, and concerns no other host.
-func (j *job) replacing(old api.AgentJob, a Agent) uint64 {
-	if j.Revision >= old.Revision {
-		return j.Revision
+// replacing completes the job's state for an agent, and reports whether it takes the place of what that has.
+//
+// A fast clock gives too high a revision. So a lower one wins if it has a change of which the agent's version did not know, and that
+// was made after the agent got it. It is sent above the agent's revision, so that the fast site can't bring its own back.
+func (j *job) replacing(old, sent api.AgentJob, a Agent) (_ api.AgentJob, replaces bool) {
+	sent.Revision, sent.Knew = j.Revision, map[string]uint64{}
+	for site, last := range j.bySite {
+		sent.Knew[site] = last.Revision
 	}
-	for site, made := range j.changedAt {
-		if a.Ago == nil || old.Age <= 0 {
-			break
-		} else if ago, known := a.Ago(site, made); known && ago < old.Age {
-			return old.Revision + 1
+	if j.Revision >= old.Revision {
+		return sent, true
+	}
+	for site, last := range j.bySite {
+		if a.Ago != nil && len(old.Knew) > 0 && old.Age > 0 && last.Revision > old.Knew[site] {
+			ago, known := a.Ago(site, last.Time)
+			replaces = replaces || known && ago < old.Age
 		}
 	}
-	return 0
+	sent.Revision = old.Revision + 1
+	for site, revision := range old.Knew {
+		sent.Knew[site] = max(sent.Knew[site], revision)
+	}
+	return sent, replaces
 }

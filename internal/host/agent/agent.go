@@ -283,7 +283,7 @@ func (a *agent) takeJobs(resp *api.PollResponse) (refused map[string]error) {
 	}
 	for _, ask := range resp.Asks {
 		if job := a.state.Jobs[ask.Job]; a.state.takeAsk(ask.Key) && job != nil && job.parsed != nil && len(a.state.Asked[ask.Job]) < api.MaxAsks {
-			a.state.Asked[ask.Job] = append(a.state.Asked[ask.Job], ask.Key)
+			a.state.Asked[ask.Job], job.AskedAt = append(a.state.Asked[ask.Job], ask.Key), time.Now()
 		}
 	}
 	if len(resp.Changed)+len(resp.Dropped)+len(resp.Asks) > 0 {

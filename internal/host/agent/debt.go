@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/scan"
 	"github.com/meshvault/meshvault/internal/host/script"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -30,6 +32,36 @@ type debt struct {
 	Saved   record.ID `json:",omitzero"`
 	// After is the hook after, once it has started.
 	After script.Process `json:",omitzero"`
+	// Boot is the script.BootID of the run. Rebooted says that a later one has already tried the hook after.
+	Boot     string `json:",omitzero"`
+	Rebooted bool   `json:",omitzero"`
+}
+
+// debtFile ties a debt to the very file that has it. A backup of the host saves that file, and a restored copy owes nothing.
+type debtFile struct {
+	ID   uint64
+	Debt json.RawMessage
+}
+
+func fileID(path string) (uint64, error) {
+	info, err := scan.Top().Look(path, false)
+	return info.ID(), err
+}
+
+func writeDebt(path string, owed []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	id, err := fileID(file.Name())
+	if err := errors.Join(err, json.NewEncoder(file).Encode(debtFile{id, owed}), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
 }
 
 // indebtedJobs returns those that have a debt on disk.
@@ -60,17 +92,23 @@ func newHooks(dir, job string, saved func() record.ID) *Hooks {
 	h.file.write = func(text []byte) { // If the disk is full, only the agent knows of the debt.
 		if len(text) == 0 {
 			_ = os.Remove(h.path)
-			config.SyncDir(filepath.Dir(h.path))
-		} else if os.MkdirAll(filepath.Dir(h.path), 0o700) == nil {
-			_ = config.WriteFile(h.path, text)
+		} else {
+			_ = writeDebt(h.path, text)
 		}
+		config.SyncDir(filepath.Dir(h.path))
 	}
 	return h
 }
 
 // left returns the debt on disk, or nil. The caller has the job's lock, so that is a dead run's.
 func (h *Hooks) left() (owed *debt) {
-	if text, err := os.ReadFile(h.path); err != nil || json.Unmarshal(text, &owed) != nil {
+	text, err := os.ReadFile(h.path)
+	if err != nil {
+		return nil
+	}
+	var file debtFile
+	if id, err := fileID(h.path); err != nil || json.Unmarshal(text, &file) != nil || file.ID != id || json.Unmarshal(file.Debt, &owed) != nil {
+		h.file.put([]byte{})
 		return nil
 	}
 	return owed
@@ -112,13 +150,22 @@ func (h *Hooks) AfterBegan(pid int) {
 func (h *Hooks) AfterEnded() { h.owe(nil) }
 
 // settle ends the hooks that a dead run has left running, and then runs its hook after. If that is running, it waits for it.
-// One that has begun and gone may have been killed too, and so runs again. It returns what became of the hook.
+// One that has begun and gone may have been killed too, and so runs again, unless the host has restarted since.
+// It returns what became of the hook.
 func (s *served) settle(ctx context.Context, owed *debt) string {
 	h, patience := s.hooks, s.patienceOf(owed.Job)
 	h.mu.Lock()
 	h.owed = owed // The agent and the disk have it already.
 	h.mu.Unlock()
 	defer h.owe(nil)
+	if owed.Boot != script.BootID() { // The hook after may be what restarts the host.
+		if owed.After.PID != 0 || owed.Rebooted {
+			return "the host has restarted while its hook after ran"
+		}
+		tried := *owed
+		tried.Rebooted = true
+		h.owe(&tried)
+	}
 	if owed.After.Lives() {
 		s.Printf("a run of job %s has died, and the job waits for its hook after", owed.Job.Name)
 		limit, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)

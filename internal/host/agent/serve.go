@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/filelock"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/script"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -142,7 +143,7 @@ func (s *served) obey(ctx context.Context) Outcome {
 	case ctx.Err() != nil:
 		return unfinished("the job's last run has not ended: %v", context.Cause(ctx))
 	case job.Before+job.FromHook+job.After != "":
-		s.hooks.owe(&debt{Job: s.Job, Session: os.Getpid()})
+		s.hooks.owe(&debt{Job: s.Job, Session: os.Getpid(), Boot: script.BootID()})
 		defer s.hooks.owe(nil)
 	}
 	return s.Backup(ctx, job, s.patienceOf(s.Job), s.hooks)

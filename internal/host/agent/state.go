@@ -26,6 +26,8 @@ const (
 	stateFile, lockFile = "state.json", "agent.lock"
 	// setBack is how far a clock must have gone back for the times that it gave to be thrown away.
 	setBack = time.Hour
+	// keptAskLife is how old an ask may be that a restarted agent still starts.
+	keptAskLife = time.Hour
 	// maxDropped bounds state.Dropped.
 	maxDropped = 64
 )
@@ -61,6 +63,8 @@ type keptJob struct {
 	api.AgentJob
 	// Got is when the last version came.
 	Got time.Time `json:",omitzero"`
+	// AskedAt is when the last ask for it came.
+	AskedAt time.Time `json:",omitzero"`
 	// Since is when the host got the schedule, and Last when the last run that counts began.
 	Since, Last time.Time
 	Place       timetable.Place
@@ -145,6 +149,10 @@ func loadState(dir string, printf func(string, ...any)) *state {
 		} else if job.parsed, err = Parse(job.AgentJob); err == nil {
 			s.Jobs[job.Name] = job
 		}
+		if len(s.Asked[job.Name]) > 0 && time.Since(job.AskedAt).Abs() > keptAskLife {
+			printf("job %s was asked for at %s, which is too long ago to start it now", job.Name, job.AskedAt.Format(time.DateTime))
+			delete(s.Asked, job.Name)
+		}
 	}
 	return s
 }
@@ -193,7 +201,7 @@ func (s *state) set(sent api.AgentJob, now time.Time) error {
 func (s *state) drop(job api.AgentJob) {
 	if s.Jobs[job.Name] != nil {
 		delete(s.Jobs, job.Name)
-		dropped := droppedJob{api.AgentJob{Name: job.Name, Revision: job.Revision}, clock.Now()}
+		dropped := droppedJob{api.AgentJob{Name: job.Name, Revision: job.Revision, Knew: job.Knew}, clock.Now()}
 		s.Dropped = append(s.Dropped[max(0, len(s.Dropped)+1-maxDropped):], dropped)
 	}
 }

@@ -57,6 +57,14 @@ func checkIdle(dir *dirfs.Dir, name string, old dirfs.Info, replace bool) (mayBe
 	return inuse.MayBeDisk(f, old.Size), nil
 }
 
+// foretellDetach is what Detach would say in a dry run.
+func (r *restorer) foretellDetach(dir *dirfs.Dir, name string, old dirfs.Info) (err error) {
+	if old.Type == manifest.File && runtime.GOOS == "linux" {
+		_, err = checkIdle(dir, name, old, r.Replace)
+	}
+	return err
+}
+
 // unlink removes what is no folder, unless it is a disk in use.
 func (r *restorer) unlink(dir *dirfs.Dir, name string) error {
 	old, err := dir.Lstat(name)

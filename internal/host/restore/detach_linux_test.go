@@ -51,7 +51,9 @@ func TestADiskOnAFileServerGoesOnlyWithReplace(t *testing.T) {
 		f.must(os.WriteFile(filepath.Join(served, name), []byte(data), 0o644))
 	}
 	tree := mt.Tree{"/vda": mt.File("a"), "/vdb": mt.File("b"), "/page": mt.File("c"), "/log": mt.File("d")}
-	f.restore(tree, "/vda", "/vdb")
+	for _, f.opts.DryRun = range []bool{true, false} {
+		f.restore(tree, "/vda", "/vdb")
+	}
 	if data, _ := os.ReadFile(filepath.Join(served, "vda")); string(data) != guestsData {
 		t.Error("the disk was replaced")
 	}

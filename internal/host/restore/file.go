@@ -249,7 +249,7 @@ func (r *restorer) placeFile(it *item, f *os.File) (Action, error) {
 	case !it.differs:
 		return Unchanged, r.setMetadata(dir.Named(it.Name), it.Entry)
 	case r.DryRun:
-		return created(it.exists), nil
+		return created(it.exists), r.foretellDetach(dir, it.Name, it.old)
 	}
 	var err error
 	if it.unnamed {

@@ -220,7 +220,7 @@ func (r *restorer) placeSpecial(it *item) (Action, error) {
 	case isDevice && !r.owners.root:
 		return "", inexactError{errors.New("only root can make a device")}
 	case r.DryRun:
-		return created(it.exists), nil
+		return created(it.exists), r.foretellDetach(dir, it.Name, it.old)
 	}
 	if err := dir.MakeSpecial(it.temp, it.Entry); errors.Is(err, errors.ErrUnsupported) && it.Type != manifest.Symlink {
 		return "", inexactError{err}

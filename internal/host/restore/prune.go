@@ -238,6 +238,7 @@ func (r *restorer) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Pa
 	case !selected || ctx.Err() != nil:
 		return false
 	case r.DryRun:
+		err = r.foretellDetach(dir, name, info)
 	case info.Type == manifest.Dir:
 		err = dir.RemoveDir(name)
 	default:

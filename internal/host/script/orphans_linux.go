@@ -35,6 +35,12 @@ func statusOf(pid int) (s status, lives bool) {
 	return s, true
 }
 
+// BootID differs after each start of the machine.
+func BootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, all starts look alike.
+	return strings.TrimSpace(string(id))
+}
+
 // Identify returns the process that has an ID now.
 func Identify(pid int) Process {
 	s, _ := statusOf(pid)

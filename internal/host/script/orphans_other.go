@@ -4,6 +4,9 @@ package script
 
 import "context"
 
+// BootID is known only on Linux.
+func BootID() string { return "" }
+
 // Identify can tell a process from a later one with its ID only on Linux.
 func Identify(pid int) Process { return Process{PID: pid} }
 

@@ -213,3 +213,25 @@ func TestALeaseDoesNotProveAnExportedDiskIdle(t *testing.T) {
 		}
 	}
 }
+
+func TestRootWithoutTheRightToLeasesAsksAsTheOwner(t *testing.T) {
+	f := newFile(t, leastRawDisk)
+	if os.Geteuid() != 0 || f.Chown(999, 999) != nil {
+		t.Skip("it needs root")
+	}
+	runtime.LockOSThread() // The thread ends with the test.
+	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	err := unix.Capget(&header, &sets[0])
+	sets[0].Effective &^= 1 << unix.CAP_LEASE
+	sets[0].Permitted &^= 1 << unix.CAP_LEASE
+	if err := errors.Join(err, unix.Capset(&header, &sets[0])); err != nil {
+		t.Fatal(err)
+	}
+	o, _ := objectAt(f.Name())
+	if err := CheckDetached(f, o.device, o.inode, leastRawDisk); err != nil {
+		t.Error(err)
+	}
+	if held, _ := unix.FcntlInt(f.Fd(), unix.F_GETLEASE, 0); held != unix.F_UNLCK {
+		t.Error("the lease is still held")
+	}
+}

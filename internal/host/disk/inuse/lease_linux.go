@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,11 +36,11 @@ func lease(f *os.File, kind int) error {
 	if !isLocal(f) {
 		return unproven("it is on a file system that other hosts may use")
 	}
-	switch _, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, kind); {
+	switch err := setLease(f, kind); {
 	case errors.Is(err, unix.EAGAIN):
 		return errOpen
 	case errors.Is(err, unix.EACCES):
-		return unproven("only its owner and root may ask the kernel")
+		return unproven("only its owner may ask the kernel, or a root with CAP_LEASE or CAP_SETUID")
 	case err != nil:
 		return unproven(fmt.Sprintf("the kernel gives no lease on it (%v)", err))
 	}
@@ -47,7 +48,22 @@ func lease(f *os.File, kind int) error {
 }
 
 // release does not leave it to Close, since a process that is being started shares the descriptor for a moment.
-func release(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK) }
+func release(f *os.File) { _ = setLease(f, unix.F_UNLCK) }
+
+// setLease asks as the file's owner if it must and may. Root in a container usually lacks CAP_LEASE.
+func setLease(f *os.File, kind int) error {
+	_, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, kind)
+	var info unix.Stat_t
+	if !errors.Is(err, unix.EACCES) || os.Geteuid() != 0 || unix.Fstat(int(f.Fd()), &info) != nil {
+		return err
+	}
+	runtime.LockOSThread() // Only this thread changes its user.
+	defer runtime.UnlockOSThread()
+	own, _ := unix.SetfsuidRetUid(int(info.Uid)) // A failure leaves the user as it was, and the kernel refuses again.
+	_, err = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, kind)
+	_, _ = unix.SetfsuidRetUid(own) // A thread can always go back.
+	return err
+}
 
 // tryLease releases the lease at once, since a program that opens the file has to wait for that.
 func tryLease(f *os.File, kind int) error {
