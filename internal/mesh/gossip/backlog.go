@@ -30,9 +30,23 @@ var (
 	// A site that is far behind copies nothing new until it has read the backlog. So its parts stay large
 	// on a busy machine, where a turn takes about as long for a small one, and its commits wait somewhat longer.
 	longBacklog = &consensus.Bulk{Least: 64 << 10, Most: 512 << 10}
-	// A site that is rebuilt after a loss fetches nothing until it has read the history, and is not done until it has read the newest records.
-	replay = &consensus.Bulk{Least: 256 << 10, Most: 512 << 10}
+	// A site that is rebuilt after a loss serves no restore and fetches nothing until it has replayed the history.
+	replay = &consensus.Bulk{Least: 256 << 10, Most: 512 << 10, Urgent: true}
+	// It is then not done until it has read the newest records.
+	rebuildsBacklog = &consensus.Bulk{Least: replay.Least, Most: replay.Most}
 )
+
+func kindOfBacklog(r kv.Reader, farBehind bool) *consensus.Bulk {
+	switch afterLoss := rebuild.IsAfterLoss(r); {
+	case afterLoss && rebuild.IsReplaying(r):
+		return replay
+	case afterLoss:
+		return rebuildsBacklog
+	case farBehind:
+		return longBacklog
+	}
+	return backlog
+}
 
 // backlogs are the batches of backlogs that a node holds.
 type backlogs struct {
@@ -148,7 +162,7 @@ func (g *Gossip) verify(ctx context.Context, q *queued) {
 
 // receiveBacklog is receiveFresh as bulk work.
 func (g *Gossip) receiveBacklog(ctx context.Context, q *queued, intake *Intake, farBehind bool) (problem string, err error) {
-	b, kind := g.backlogs, backlog
+	b := g.backlogs
 	defer b.activate(q.from)()
 	g.receiving.Add(1)
 	defer g.receiving.Add(-1)
@@ -158,13 +172,8 @@ func (g *Gossip) receiveBacklog(ctx context.Context, q *queued, intake *Intake, 
 		return "", tooSlow{err}
 	}
 	defer b.turn.Release(1)
-	g.config.Group.Look(func(r kv.Reader) {
-		if rebuild.IsAfterLoss(r) {
-			kind = replay
-		} else if farBehind {
-			kind = longBacklog
-		}
-	})
+	var kind *consensus.Bulk
+	g.config.Group.Look(func(r kv.Reader) { kind = kindOfBacklog(r, farBehind) })
 	for work := 1; work > 0 && problem == "" && err == nil; {
 		var spent consensus.Spent
 		spent, err = kind.TimedStep(ctx, g.config.Group, func(ctx context.Context, most int) (_ int, err error) {

@@ -33,6 +33,8 @@ type Bulk struct {
 	// Least and Most bound the items of an entry. Least should take the applier a few milliseconds,
 	// and keeps an entry worth its fixed costs on a slow machine.
 	Least, Most int
+	// Urgent work matters more than the time of the site's commits. It leaves the applier no rest, and waits only for nodes that are behind.
+	Urgent bool
 }
 
 // Step calls propose, which should make an entry of at most so many items, and returns how many it had.
@@ -44,7 +46,7 @@ func (b *Bulk) Step(ctx context.Context, g *Group, propose func(ctx context.Cont
 
 // TimedStep is Step, and says where the time went.
 func (b *Bulk) TimedStep(ctx context.Context, g *Group, propose func(ctx context.Context, most int) (items int, err error)) (Spent, error) {
-	var step spending
+	step := spending{urgent: b.Urgent}
 	items, err := propose(context.WithValue(ctx, bulkKey{}, &step), g.bulk.size(b))
 	spent := step.read()
 	if err == nil && items > 0 {
@@ -119,6 +121,8 @@ type bulkKey struct{}
 
 // spending sums the time of a Step's entries.
 type spending struct {
+	urgent bool
+
 	mu  sync.Mutex
 	sum Spent
 }
@@ -179,7 +183,7 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 		return outcome{}, gaveUp(ctx.Err())
 	}
 	restEnds := time.Now().Add(longestRest)
-	if pause := g.bulk.rest() - g.bulk.way; pause > 0 && !wait.Sleep(ctx, pause) {
+	if pause := g.bulk.rest() - g.bulk.way; pause > 0 && !spent.urgent && !wait.Sleep(ctx, pause) {
 		return outcome{}, gaveUp(ctx.Err())
 	}
 	rested := time.Now()

@@ -120,6 +120,22 @@ func TestBulkWorkLeavesTheApplierAThirdOfItsTime(t *testing.T) {
 	})
 }
 
+func TestUrgentBulkWorkTakesNoRest(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := startWithChores(t)
+		const items = 10_000
+		group, began := s.Leader().Group, time.Now()
+		urgent := &consensus.Bulk{Least: chores.Least, Most: chores.Most, Urgent: true}
+		check(t, consensus.InParts(t.Context(), group, urgent, make([]int, items), func(ctx context.Context, part []int) error {
+			_, err := chore(nil).Propose(ctx, group, &part)
+			return err
+		}))
+		if share := float64(items*choreCost) / float64(time.Since(began)); share < 0.9 {
+			t.Errorf("it took %.2f of the applier's time", share)
+		}
+	})
+}
+
 // The long entry ends while the first part is on its way, so the applier seems to have worked for longer than that took.
 func TestBulkWorkKeepsItsPaceAfterALongEntry(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
