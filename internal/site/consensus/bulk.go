@@ -143,7 +143,7 @@ func (s *spending) read() Spent {
 type bulkLane struct {
 	// turn holds a token while a bulk entry rests or is under way.
 	turn chan struct{}
-	// way is the least that the applier has lately idled while an entry was on its way. That counts as rest. It needs the turn.
+	// way is how long the applier has lately idled while an entry was on its way. That counts as rest. It needs the turn.
 	way time.Duration
 	// busy sums the nanoseconds of all entries that were applied.
 	busy atomic.Int64
@@ -167,6 +167,12 @@ func (l *bulkLane) rest() time.Duration {
 		return max(time.Until(*ends), 0)
 	}
 	return 0
+}
+
+// isInUse reports whether the applier has lately had a costly entry.
+func (l *bulkLane) isInUse() bool {
+	ends := l.restEnds.Load()
+	return ends != nil && time.Since(*ends) < longestRest
 }
 
 // inTurn calls propose at once, unless ctx is that of a Step.
@@ -194,7 +200,7 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	o, err := propose()
 	busy := time.Duration(g.bulk.busy.Load() - before)
 	idle := time.Since(began) - busy
-	g.bulk.way = min(max(idle, 0), g.bulk.way+g.bulk.way/8+partCost/100)
+	g.bulk.way = g.bulk.way + (min(max(idle, 0), mostPartCost)-g.bulk.way)/4
 	spent.add(Spent{
 		Entries: 1, Applying: o.took, InLog: idle, AfterOthers: busy - o.took, Resting: rested.Sub(came), ForSlowNodes: began.Sub(rested),
 	})

@@ -357,6 +357,9 @@ func (r *replica) applier() func([]*pb.Message) {
 				r.respond(m)
 				r.updateRole()
 				r.finishProposals(outcomes)
+				if r.behind.Load() { // By the next tick the applier might be idle.
+					r.noteBacklog()
+				}
 			})
 			for _, e := range m.GetEntries() {
 				bytes += len(e.GetData())
