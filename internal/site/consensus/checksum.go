@@ -24,6 +24,8 @@ const (
 	compareEvery = time.Minute
 	// compareRest is how many times as long the site waits as the last checksum took.
 	compareRest = 500
+	// Beside bulk work, a checksum rests sumRest times as long as each sumStretch rows took.
+	sumRest, sumStretch = 4, 16 << 10
 )
 
 // checksum is the hash of the whole state at a position.
@@ -63,21 +65,33 @@ func (g *Group) startChecksum(at Position) {
 	g.workers.Go(func() {
 		defer g.sums.running.Store(false)
 		defer func() { must(snapshot.Close()) }()
-		began := time.Now()
-		if sum, ok := sumState(g.ctx, snapshot); ok {
+		var took time.Duration
+		resumed := time.Now()
+		giveWay := func() {
+			worked := time.Since(resumed)
+			if took += worked; g.bulk.isInUse() {
+				wait.Sleep(g.ctx, min(sumRest*worked, time.Second))
+			}
+			resumed = time.Now()
+		}
+		if sum, ok := sumState(g.ctx, snapshot, giveWay); ok {
 			g.sums.latest.Store(&checksum{at, sum})
-			g.sums.took.Store(int64(time.Since(began)))
+			g.sums.took.Store(int64(took + time.Since(resumed)))
 		}
 	})
 }
 
-func sumState(ctx context.Context, state *pebble.Snapshot) (sum [sha256.Size]byte, finished bool) {
-	hash := sha256.New()
+// sumState calls giveWay after each sumStretch rows.
+func sumState(ctx context.Context, state *pebble.Snapshot, giveWay func()) (sum [sha256.Size]byte, finished bool) {
+	hash, rows := sha256.New(), 0
 	var row []byte
 	must(lendRows(state, []byte(stateStart), []byte(stateEnd), func(key, value []byte) bool {
 		row = append(binary.AppendUvarint(row[:0], uint64(len(key))), key...)
 		row = append(binary.AppendUvarint(row, uint64(len(value))), value...)
 		hash.Write(row)
+		if rows++; rows%sumStretch == 0 {
+			giveWay()
+		}
 		return ctx.Err() == nil
 	}))
 	return [sha256.Size]byte(hash.Sum(nil)), ctx.Err() == nil
