@@ -67,15 +67,6 @@ func (h *hotRows) put(key string, row hotRow) {
 	s.rows.Put(key, row, int64(len(key)+len(row.value)+hotRowCost))
 }
 
-// note takes the writes of the entry at a position.
-func (h *hotRows) note(written map[string]hotRow, at Position) {
-	for key, row := range written {
-		row.since = at
-		h.put(key, row)
-		h.floors.lower(key, row.exists)
-	}
-}
-
 // clear must precede any change to the state that is not an entry's.
 func (h *hotRows) clear() {
 	for i := range h.shards {

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // tx is a kv.Tx over the replicated state. An entry sets many rows again and again, and Pebble
@@ -181,9 +183,9 @@ func (t tx) commit(at Position) {
 	defer t.discard()
 	t.ahead.Wait() // It would put old rows in place of the new.
 	keys, batch := slices.Sorted(maps.Keys(t.written)), t.disk.db.NewBatch()
-	t.writeDigest(batch, keys, at)
-	t.addTo(batch, keys)
-	t.hot.note(t.written, at)
+	next := digest{At: at, Sum: t.disk.digests.latest().Sum + t.settleRows(keys, at, func() { t.addTo(batch, keys) })}
+	must(batch.Set([]byte(digestKey), kv.Encode(next), nil))
+	t.disk.digests.add(next)
 	t.hot.tables.note(keys, t.written, at)
 	commit(batch, pebble.NoSync)
 }
