@@ -200,7 +200,7 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	o, err := propose()
 	busy := time.Duration(g.bulk.busy.Load() - before)
 	idle := time.Since(began) - busy
-	g.bulk.way = g.bulk.way + (min(max(idle, 0), mostPartCost)-g.bulk.way)/4
+	g.bulk.way += (min(max(idle, 0), mostPartCost) - g.bulk.way) / 4
 	spent.add(Spent{
 		Entries: 1, Applying: o.took, InLog: idle, AfterOthers: busy - o.took, Resting: rested.Sub(came), ForSlowNodes: began.Sub(rested),
 	})
