@@ -41,6 +41,7 @@ func newCatchUp(o *options) *cobra.Command {
 	f.BoolVar(&c.Return, "return", false, "for the first run: the site was away since each dataset's first snapshot, and is not destroyed")
 	f.IntVar(&c.Busy, "busy", 0, "how many datasets go on being backed up meanwhile, without a pause")
 	f.BoolVar(&c.Collect, "gc", false, "run gc at the site as soon as it fetches, and time that too")
+	f.DurationVar(&c.Cut, "cut", 0, "cut the site off for this long once it has a tenth of the history")
 	f.StringVar(&c.Profiles, "profiles", "", "write the nodes' profiles of the fetching into this `folder`")
 	return cmd
 }

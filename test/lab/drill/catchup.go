@@ -32,7 +32,9 @@ type CatchUp struct {
 	// Busy is how many datasets are backed up meanwhile.
 	Busy int
 	// Collect runs a collection at the site once it has begun to fetch.
-	Collect  bool
+	Collect bool
+	// Cut is for how long the site is cut off once it has a tenth of the history.
+	Cut      time.Duration
 	Profiles string
 }
 
@@ -289,6 +291,12 @@ func (c CatchUp) measure(ctx context.Context, m *mesh.Mesh, lab mesh.Config, fil
 			defer func() { r.Collected = time.Since(began).Seconds() }()
 			return last.Ask(ctx, nil, "gc")
 		})
+	}
+	if c.Cut > 0 {
+		reach(0.1, new(float64))
+		lab.Network.Partition(last.Index)
+		sleep(ctx, c.Cut)
+		lab.Network.Heal()
 	}
 	reach(0.5, &r.Half)
 	reach(0.9, &r.Most)
