@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -24,7 +25,7 @@ const (
 	batchesPerNode, mostBatches = 4, 32
 	// vainChecks is how many checks in a row may list nothing: one lacks the manifests, and one the chunks.
 	vainChecks = 2
-	// mostOvertaken is how often a collection or a failure may void a batch's proofs.
+	// mostOvertaken is how often a collection, a failure or the freeing of a snapshot may void a batch's proofs.
 	mostOvertaken = 3
 )
 
@@ -84,7 +85,7 @@ func (b *batchFetch) run() error {
 		if err == nil {
 			listed, err = b.list(ctx, chains, found.Chains)
 		}
-		if gate.MayRetry(err) && overtaken < mostOvertaken {
+		if (gate.MayRetry(err) || rpc.CodeOf(err) == rpc.NotFound) && overtaken < mostOvertaken {
 			overtaken++
 			continue
 		}

@@ -245,3 +245,24 @@ func TestABatchSurvivesAChangeOfLeader(t *testing.T) {
 		arrives(b, line...)
 	})
 }
+
+// The cut fails the batches that are under way, and has the rest of the history wait for a holder.
+func TestAHistoryThatACutInterruptsStillComesInBatches(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, a, b := startBatching(t)
+		m.Cut(a.Site, b.Site)
+		line := saveLine(a, "h", 200)
+		asked, release := hangBatches(a)
+		m.Heal()
+		<-asked
+		m.Cut(a.Site, b.Site)
+		time.Sleep(time.Minute)
+		close(release)
+		requests := countRequests(a)
+		m.Heal()
+		arrives(b, line...)
+		if requests.Load() > 40 {
+			t.Errorf("200 snapshots took %d requests", requests.Load())
+		}
+	})
+}

@@ -23,6 +23,8 @@ const (
 	batchTime, batchCost = 2 * time.Second, 16 << 20
 	// batchFailures ends a segment of a batch. One snapshot may be to blame, and the others must not wait for it.
 	batchFailures = 2
+	// A snapshot that a batch has failed joins no other for firstBar, which doubles each time. A link may have been to blame.
+	firstBar = 2 * time.Second
 	// plannedEach is the room on a link that each snapshot adds to a batch's plan.
 	plannedEach = 512
 )
@@ -55,7 +57,7 @@ func (s *Scheduler) leftToBatch(t *Transfer) bool {
 	begun := t.check != nil || t.passes > 0 || t.recheck || t.segments.len() > 0
 	// A job's second lead goes alone, so that a third never waits for a batch.
 	missedLead := t.class != urgent && t.missed && !t.Offered() && len(t.of.leads) > 0 && t.of.leads[0] == t
-	if begun || !t.mayJoin() || t.class != history && !missedLead {
+	if begun || t.alone || !t.mayJoin() || t.class != history && !missedLead {
 		t.batch = nil
 	} else if next := &s.batches[t.class].next; t.batch != nil && t.batch.class != t.class || t.batch == nil && s.mostBatches > 0 {
 		t.batch, next.class, next.starters = next, t.class, append(next.starters, t)
@@ -65,7 +67,7 @@ func (s *Scheduler) leftToBatch(t *Transfer) bool {
 
 func (t *Transfer) mayJoin() bool {
 	_, ofBucket := record.BucketOf(t.Dataset.Name)
-	return !t.alone && !ofBucket && t.Failures == 0 && t.Cost < smallNeed
+	return !ofBucket && t.Cost < smallNeed && (t.sides == nil || len(t.sides[0])+len(t.sides[1]) < longestGap)
 }
 
 // gap returns the transfer amid the history that waits for it.
@@ -134,11 +136,8 @@ func (s *Scheduler) gather(now time.Time, lane *batchLane) *Batch {
 
 // sharedHolders returns the links that could bring all of a gap in a batch, and its cost.
 func (s *Scheduler) sharedHolders(now time.Time, gap []*Transfer) (holders linkSet, cost int64) {
-	if len(gap) > longestGap {
-		return 0, 0
-	}
 	for _, t := range gap {
-		if cost += t.Cost; !t.mayJoin() {
+		if cost += t.Cost; !t.mayJoin() || now.Before(t.barredUntil) {
 			return 0, 0
 		}
 	}
@@ -186,12 +185,13 @@ func (s *Scheduler) EndBatch(now time.Time, b *Batch, outcomes map[record.ID]Out
 		if o, known := outcomes[t.ID]; known && o == Over || o == Unwanted {
 			s.finish(now, t, o == Over)
 		} else if o != Again {
-			t.alone = true
+			t.barredUntil = now.Add(firstBar << min(t.failedBatches, 16))
+			t.failedBatches++
 		}
 	}
 	for _, t := range b.starters {
 		if t.batch == b {
-			t.batch = nil
+			t.batch, t.alone = nil, now.Before(t.barredUntil)
 			s.advance(t)
 		}
 	}

@@ -134,7 +134,8 @@ func (s *Scheduler) activate(t *Transfer) {
 func (s *Scheduler) stop(t *Transfer, next stage) {
 	s.leave(t)
 	t.stage, t.sized, t.planned, t.passes, t.Resume = next, false, false, 0, Resume{}
-	t.planning, t.planFailed, t.described, t.batch = false, false, 0, nil
+	t.planning, t.planFailed, t.described = false, false, 0
+	t.batch, t.alone = nil, false
 	s.dropWaiting(t)
 }
 

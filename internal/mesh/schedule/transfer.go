@@ -118,9 +118,12 @@ type Transfer struct {
 	page, dataPages int
 	// errand is nil unless Errand or BatchErrand made it.
 	errand chan struct{}
-	// batch, unless nil, stands in for its first check. alone says that it joins none.
+	// batch, unless nil, stands in for its first check. alone says that it joins none before it is stopped.
 	batch *Batch
 	alone bool
+	// failedBatches counts those that could not bring it, and barredUntil is when it may join another.
+	failedBatches int
+	barredUntil   time.Time
 	// admitted says that it goes on while the site has no room for copies.
 	admitted bool
 	// passes counts the checks in a row that have started over and found chunks missing.
