@@ -166,7 +166,7 @@ func (s *Store) commitRescue(ctx context.Context, nodes *nodes, state tree.State
 	}
 	seal := state.Seal(done.Bucket)
 	seal.Origin, seal.Time = s.Catalog.Site, s.now()
-	point, key := seal.Point(seal.Time, true), chunk.Sum(append(found[:], s.Catalog.Site...))
+	point, key := seal.RescuePoint(), chunk.Sum(append(found[:], s.Catalog.Site...))
 	point.Key = record.Key(key[:len(point.Key)])
 	return s.Gate.Present(ctx, point.Host, proof, func(claim gate.Claim) error {
 		done.Point, done.Claim = point.Reencode(), claim

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,6 +105,9 @@ func TestObjectsThatHadCrossedOutliveTheirSite(t *testing.T) {
 				"kept": []byte("old"), "half replaced": []byte("old"), "whole": whole, "replaced": whole[:5000], "half": nil, "gone": nil, "unheard": nil,
 			})
 			s.findsRescued("with-removed", true, map[string][]byte{"gone": gone})
+			if said := s.bucketWarnings(); strings.Contains(said, "bucket revert") || !strings.Contains(said, s.clashPoints()[0].ID.Short()) {
+				t.Errorf("the status says %q", said)
+			}
 			if _, err := s.get(s.Follower(), "whole"); !errors.Is(err, s3err.NoSuchKey) {
 				t.Errorf("the bucket shows a state that nobody wrote: %v", err)
 			}

@@ -24,11 +24,14 @@
 ## internal/admin/fleet
 
 - [`job run` started nothing once a host had been asked 64 times in half a minute](job-run-is-dropped-past-64-jobs.md)
+- [On a slow line, `runs` listed a failure twice](one-failure-is-listed-twice-on-a-slow-line.md)
 
 ## internal/admin/jobs
 
 - [A job that was set at a site just after its rebuild was stored in plain text](job-at-a-rebuilt-site-is-not-sealed.md)
 - [If two versions of a disputed job had over 16 KiB of paths together, hosts saved only one](long-disputed-job-drops-one-side.md)
+- [An agent of 0.6 refused a long disputed job](long-disputed-job-never-runs-on-an-older-agent.md)
+- [An agent ignored changes after one from a site with a fast clock](pause-is-ignored-after-a-fast-clock.md)
 
 ## internal/admin/membership
 
@@ -145,6 +148,7 @@
 - [A slow upload got 503 on every try at a busy site](slow-upload-never-passed-a-busy-site.md)
 - [A small copy failed on slow disks](small-slow-copy-fails.md)
 - [A host got round its quota by leaving uploads unfinished](stalled-uploads-get-round-the-quota.md)
+- [`status` advised a revert to the objects that had arrived from a lost site](status-advised-a-revert-to-rescued-objects.md)
 - [When the leader stopped, S3 writes that were made got 503, and a conditional one then got 412 from itself](stopping-leader-fails-writes-that-were-made.md)
 - [A site that came back during a cut called itself healthy, and then refused S3](unconfirmed-site-called-itself-healthy.md)
 - [An upload counted twice if its host wrote compressible objects meanwhile](upload-is-counted-twice-beside-compressible-writes.md)
@@ -205,6 +209,7 @@
 ## internal/format/record
 
 - [A backup without root was filed under the wrong clone](clone-without-root-is-filed-under-the-original.md)
+- [A clone's first backups expired the original's, and so did all backups of a clone with equal IDs](clones-first-backups-expire-the-original.md)
 - [Snapshots of a very long path made every listing huge](long-path-swells-listings.md)
 - [`restore-hosts` left out last night's job if another had run 256 times since](restore-hosts-busy-job-hides-other.md)
 - [`restore-hosts` leaves out a job that runs every night, and exits 0, if a later job names its paths and one more but excludes a part of them.](restore-hosts-drops-job-of-fewer-paths.md)
@@ -250,6 +255,7 @@
 - [A job that got its first window started at the hour of its last run by hand](first-window-starts-a-job-by-day.md)
 - [A frozen or hung state folder stopped the whole agent](frozen-state-folder-stops-the-agent.md)
 - [A hook that hung cost its host every later night](hook-that-hangs.md)
+- [`job run` started nothing if the nodes restarted before the agent connected](job-run-is-lost-in-a-restart.md)
 - [A change of the host's zone started its nightly jobs at once](new-zone-starts-a-job-by-day.md)
 - [A run that began while the state folder hung never took its lock](run-without-its-lock-runs-twice.md)
 - [A site that was behind gave a removed job back to an agent](site-behind-gives-a-removed-job-back.md)
@@ -537,6 +543,7 @@
 - [A snapshot that `hold` undeleted got no seven days](hold-gives-no-reprieve.md)
 - [A confirmed hold vanished when its site was rolled back](hold-lost-on-rollback.md)
 - [A `forget` that was stopped with Ctrl-C took effect later, over a confirmed `undelete`](interrupted-forget-takes-effect-later.md)
+- [A policy locked what a cut-off site had made and forgotten before it](locking-policy-brings-back-older-forgotten.md)
 - [The old machines of a rebuilt site say to stop them for good while they have the last copy, if a destroyed site had one too](old-machines-count-on-a-destroyed-site.md)
 - [A rebuilt site's old machines say that other sites have all their snapshots while they hold the only copy of one in the trash](old-machines-dismissed-with-only-trash.md)
 - [A rebuilt site's old machines took `forget` and refused `undelete`, and an `undelete` elsewhere failed although the snapshot then arrived](old-machines-forget-but-do-not-undelete.md)
@@ -603,6 +610,7 @@
 - [When a wrong date came round, a policy expired the honest dailies made since](clock-ahead-collapses-dailies.md)
 - [Nightly backups at a cut-off site with a slow clock counted as one day](clock-behind-collapses-dailies.md)
 - [If all clocks jumped ahead, `--keep-within` expired recent imports](clock-jump-expires-imports.md)
+- [A clone's first backups expired the original's, and so did all backups of a clone with equal IDs](clones-first-backups-expire-the-original.md)
 - [After one night of double the size, backups were no longer checked for rewriting](doubled-night-disarms-guard.md)
 - [Dry runs kept what would go](dry-runs-keep-what-will-go.md)
 - [A policy that was corrected during a cut was replaced by the earlier, shorter one](earlier-policy-wins-after-cut.md)
@@ -1444,10 +1452,18 @@
 - [Two jobs with long lists of paths expired each other](long-path-lists-displace-each-other.md)
 - [A mesh administrator could end a site's long trash period by retiring that site](retire-ends-the-long-trash.md)
 
+## test/fixed/admin
+
+- [A policy locked what a cut-off site had made and forgotten before it](locking-policy-brings-back-older-forgotten.md)
+
 ## test/fixed/agents
 
+- [`job run` started nothing if the nodes restarted before the agent connected](job-run-is-lost-in-a-restart.md)
 - [A killed run skipped its hook after, and its retry ran beside its hook before](killed-run-skips-after-and-doubles-before.md)
+- [An agent of 0.6 refused a long disputed job](long-disputed-job-never-runs-on-an-older-agent.md)
 - [A wildcard in a mapped snapshot passed over a mounted disk](mapped-wildcard-misses-a-mounted-disk.md)
+- [On a slow line, `runs` listed a failure twice](one-failure-is-listed-twice-on-a-slow-line.md)
+- [An agent ignored changes after one from a site with a fast clock](pause-is-ignored-after-a-fast-clock.md)
 - [A job's wildcard lost an unmounted disk behind a symlink or under `--map-path`](wildcard-still-loses-a-linked-or-mapped-disk.md)
 
 ## test/fixed/buckets
@@ -1674,16 +1690,6 @@
 - [`backup --qemu` leaves out a vhost-user disk without a word](vhost-user-disk-is-left-out-in-silence.md)
 - [A write that bypassed QEMU was missing from every later snapshot](write-past-the-bitmap-is-missed.md)
 
-## test/known/admin
-
-- [A policy locked what a cut-off site had made and forgotten before it](locking-policy-brings-back-older-forgotten.md)
-
-## test/known/agents
-
-- [`job run` starts nothing if the nodes restart before the agent connects](job-run-is-lost-in-a-restart.md)
-- [An agent of 0.6 refuses a long disputed job](long-disputed-job-never-runs-on-an-older-agent.md)
-- [On a slow line, `runs` lists a failure twice](one-failure-is-listed-twice-on-a-slow-line.md)
-
 ## test/known/clients
 
 - [With `TMPDIR` full, a restore of many hard links passes its memory limit](hard-links-fill-memory-without-a-temporary-folder.md)
@@ -1883,6 +1889,7 @@
 - [Ransomware that renamed over a fifth of the names under a job's wildcard was not flagged](renamed-sources-hide-ransomware.md)
 - [On a host that is always partial, a policy expires the last copy of an unreadable folder once a folder above it is renamed, if its own name or time changes too](renamed-unreadable-folder-expires.md)
 - [`restore --target /mnt --exclude /mnt/data` also left out /data](restore-exclude-hits-another-folder.md)
+- [`restore-hosts` exited 0 where it had guessed which sources were deleted](restore-hosts-guesses-in-silence.md)
 - [`restore-hosts` brought back a name that a shell's wildcard no longer matched](restore-hosts-revived-what-a-shell-matched.md)
 - [Restoring a file that the backup could not read exited 0](restore-of-unsaved-file-succeeds.md)
 - [A running site that has yet to be upgraded is retired without `--force`, and `site lost` says that nothing is lost while it holds the only copy of new backups](retire-mid-upgrade-needs-no-force.md)

@@ -42,6 +42,7 @@ const (
 	sealOriginAnnotation = "sealed-by"
 	sealTimeAnnotation   = "sealed-at"
 	clashAnnotation      = "clash"
+	rescueAnnotation     = "rescued"
 )
 
 // Point returns a restore point with the state of the seal s, without parents. The two sides of
@@ -58,6 +59,16 @@ func (s *Snapshot) Point(now time.Time, clash bool) Snapshot {
 	}
 	return point
 }
+
+// RescuePoint returns a restore point for the objects that had arrived from a lost site. It counts as a clash, and has no Key yet.
+func (s *Snapshot) RescuePoint() Snapshot {
+	point := s.Point(s.Time, true)
+	point.Key, point.Annotations[rescueAnnotation] = Key{}, "1"
+	return point
+}
+
+// IsRescue reports whether s is a RescuePoint. Its state is none that a writer made.
+func (s *Snapshot) IsRescue() bool { return s.IsClash() && s.Annotations[rescueAnnotation] != "" }
 
 // Sealed returns where and when the seal of a restore point was made.
 func (s *Snapshot) Sealed() (origin string, at time.Time) {
