@@ -56,7 +56,7 @@ What the model could not show:
 | The floor at a former keeper would count only its own trash, and keep each forgotten snapshot for a year | It counts what is elsewhere too |
 
 **Left as it is.** A drop that was never committed may lie in a copy of a site's disks, and apply after a rollback to those. That site has lost data since the question, which the promise excepts.
-Where a host has several keepers, none looks for rot before it answers. One's rot then costs a fetch from another, as without rules.
+Where a host has several keepers, [only one looks for rot](bugs/branch-drops-what-has-rotted-at-all-keepers.md) before it answers. Another's rot then costs a fetch, as without rules.
 
 ## Offers
 

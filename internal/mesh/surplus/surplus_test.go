@@ -2,7 +2,7 @@ package surplus_test
 
 import (
 	"context"
-	"maps"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -148,29 +149,63 @@ func TestANewKeeperJudgesAgainWhatItHasAlready(t *testing.T) {
 	})
 }
 
+// rottable returns a tree whose data is in a pack of its own at some sites, and a function that erases those packs unnoticed.
+func rottable(t *testing.T, sites ...*meshtest.Site) (tree manifesttest.Tree, rot func()) {
+	file, data := manifesttest.File(), map[chunk.Name][]byte{}
+	for _, c := range storetest.Chunks(1, 64, 16<<10) {
+		file.Parts, data[c.Name] = append(file.Parts, string(c.Data)), c.Data
+	}
+	packs := map[*meshtest.Site]*packtable.Pack{}
+	for _, s := range sites {
+		s.Upload(&meshtest.Snapshot{Chunks: data}) // The manifest gets another pack.
+		packs[s] = s.Lead().Store.Table.Pack(s.Lead().Store.Table.Summary().Last)
+	}
+	return manifesttest.Tree{"/file": file}, func() {
+		for s, p := range packs {
+			for i, shard := range p.Shards {
+				holder := s.Nodes[slices.IndexFunc(s.Nodes, func(n *consensustest.Node) bool { return n.Group.Self().ID == shard.Node })]
+				shards := s.Parts(holder).Store.Keeper.Shards
+				storetest.Editor(t, shards, p, i)(holder.FS, storetest.Erase)
+				_, _, err := shards.Touched(true) // Real rot changes no file's time, so the node must not review this one.
+				meshtest.Must(t, errors.Join(err, shards.Reviewed()))
+			}
+		}
+	}
+}
+
 func TestAHostsOnlyKeeperLooksForRotBeforeItAnswers(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Idle: []string{"repair"}}) // No node scrubs or audits.
 		a, b := sites[0], sites[1]
-		file := manifesttest.File()
-		for _, c := range storetest.Chunks(1, 64, 16<<10) {
-			file.Parts = append(file.Parts, string(c.Data))
-		}
-		tree := meshtest.Build(manifesttest.Tree{"/file": file})
-		a.Upload(&meshtest.Snapshot{Chunks: maps.Collect(func(yield func(chunk.Name, []byte) bool) { // The manifest gets another pack.
-			for _, c := range storetest.Chunks(1, 64, 16<<10) {
-				yield(c.Name, c.Data)
-			}
-		})})
-		p := a.Lead().Store.Table.Pack(a.Lead().Store.Table.Summary().Last)
-		snap := a.Save(tree)
+		tree, rot := rottable(t, a)
+		snap := a.Save(meshtest.Build(tree))
 		b.AwaitListed(snap, 2)
-		for i, shard := range p.Shards {
-			holder := a.Nodes[slices.IndexFunc(a.Nodes, func(n *consensustest.Node) bool { return n.Group.Self().ID == shard.Node })]
-			storetest.Editor(t, a.Parts(holder).Store.Keeper.Shards, p, i)(holder.FS, storetest.Erase)
-		}
+		rot()
 		m.KeepAt("a")
 		stays(t, b, snap, "that has rotted at its only keeper")
+	})
+}
+
+func TestOneOfSeveralKeepersLooksForRotInWhatABranchGivesUp(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, sites := meshtest.Start(t, meshtest.Options{Sites: 3, Idle: []string{"repair"}})
+		branch := sites[2]
+		tree, rot := rottable(t, sites[:2]...)
+		first := branch.Save(meshtest.Build(tree))
+		tree["/more"] = manifesttest.File("more")
+		second := branch.Save(meshtest.Build(tree))
+		for _, s := range sites {
+			s.AwaitListed(first, 3)
+			s.AwaitListed(second, 3)
+		}
+		time.Sleep(time.Minute) // The detector has then read what it needs.
+		rot()
+		m.KeepAt("a", "b")
+		branch.AwaitState(first.ID, catalog.StateElsewhere) // The second has the same data, so nothing is read for it.
+
+		third := save(branch, "other data")
+		branch.AwaitListed(third, 3)
+		stays(t, branch, second, "that has rotted at both keepers")
 	})
 }
 

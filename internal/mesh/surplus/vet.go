@@ -1,7 +1,9 @@
 package surplus
 
 import (
+	"cmp"
 	"context"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"sync"
@@ -13,8 +15,8 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// Unnoticed rot at one keeper costs a fetch from another. But a host's only keeper has nowhere to fetch
-// from once the asker has dropped its copy. So it first looks for rot, as it would before it confirmed a backup.
+// Unnoticed rot at one keeper costs a fetch from another, but the asker's copy may be the last sound one.
+// So one of a host's keepers first looks for rot, as it would before it confirmed a backup.
 
 // vettedLife is how long such a look counts. It may take hours, so the asker comes back for the result.
 const vettedLife = 10 * time.Minute
@@ -26,6 +28,8 @@ const vetLanes = 2
 type look struct {
 	id      record.ID
 	dataset catalog.DatasetName
+	// staying, unless zero, is a later snapshot that the asker keeps. What that has needs no look yet.
+	staying record.ID
 }
 
 // vetter is the leader's list of snapshots to look at.
@@ -48,7 +52,7 @@ func (v *vetter) sift(looks []look) (sound []record.ID) {
 	for _, l := range looks {
 		if _, is := v.sound[l.id]; is {
 			sound = append(sound, l.id)
-		} else if len(v.wanted) < 2*batch && !slices.Contains(v.wanted, l) {
+		} else if len(v.wanted) < 2*batch && !slices.ContainsFunc(v.wanted, func(other look) bool { return other.id == l.id }) {
 			v.wanted = append(v.wanted, l)
 			wait.Wake(v.wake)
 		}
@@ -93,31 +97,59 @@ func (s *Service) vet(ctx context.Context) {
 		var e catalog.Entry
 		s.config.Group.Look(func(r kv.Reader) {
 			e, _ = s.config.Catalog.Snapshots.Lookup(r, l.id)
-			last, _ = s.config.Catalog.Snapshots.Lookup(r, last.ID)
+			last, _ = s.config.Catalog.Snapshots.Lookup(r, cmp.Or(l.staying, last.ID))
 		})
 		if !last.Listed() || last.Snapshot.Host != e.Snapshot.Host || last.Snapshot.Dataset != e.Snapshot.Dataset {
 			last = catalog.Entry{}
 		}
 		sound := e.Visible() && s.config.CheckRot(ctx, &e, &last) == nil // The site's log has what it has found.
-		if last = (catalog.Entry{}); sound {
+		if last = (catalog.Entry{}); sound && l.staying.IsZero() {
 			last = e
 		}
 		s.vetter.end(l, sound)
 	}
 }
 
-// vetted leaves out of some shown snapshots those of which this site is the only keeper, until they have been found sound.
+// vetted leaves out of some shown snapshots those at which this site must look, until they have been found sound.
 func (s *Service) vetted(r kv.Reader, shown []record.ID) []record.ID {
 	c := s.config.Catalog
-	placed := c.Mesh.Placement(r)
-	var shared []record.ID
-	var alone []look
+	placed, asked := c.Mesh.Placement(r), map[record.ID]bool{}
 	for _, id := range shown {
-		if e, _ := c.Snapshots.Lookup(r, id); len(placed.Keepers(e.Snapshot.Host)) > 1 {
-			shared = append(shared, id)
-		} else {
-			alone = append(alone, look{id, catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset}})
+		asked[id] = true
+	}
+	var others []record.ID
+	var looks []look
+	for _, id := range shown {
+		e, _ := c.Snapshots.Lookup(r, id)
+		l, keepers := look{id: id, dataset: catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset}}, placed.Keepers(e.Snapshot.Host)
+		switch {
+		case len(keepers) < 2:
+			looks = append(looks, l)
+		case keepers[crc32.ChecksumIEEE([]byte(e.Snapshot.Host))%uint32(len(keepers))] == c.Site:
+			l.staying = s.staying(r, &e, keepers, asked)
+			looks = append(looks, l)
+		default:
+			others = append(others, id)
 		}
 	}
-	return append(shared, s.vetter.sift(alone)...)
+	return append(others, s.vetter.sift(looks)...)
+}
+
+// stayingSearch bounds the snapshots that staying looks at.
+const stayingSearch = 16
+
+// staying returns a later snapshot of e's job that is not asked about, and that every site with a surplus copy of e lists. It may return zero.
+// A branch drops one snapshot of a job each night, and a look at all of that would read the host's whole data each night.
+func (s *Service) staying(r kv.Reader, e *catalog.Entry, keepers []string, asked map[record.ID]bool) record.ID {
+	looked := 0
+	for later := range s.config.Catalog.Snapshots.Dataset(r, e.Snapshot.Host, e.Snapshot.Dataset) {
+		if looked++; later.ID == e.ID || looked > stayingSearch {
+			break
+		}
+		lacks := func(site string) bool { return !slices.Contains(keepers, site) && !slices.Contains(later.Sites, site) }
+		if later.Visible() && !asked[later.ID] && later.Snapshot.Job() == e.Snapshot.Job() && !slices.ContainsFunc(e.Sites, lacks) {
+			return later.ID
+		}
+	}
+	return record.ID{}
 }

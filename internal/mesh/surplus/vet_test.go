@@ -12,7 +12,9 @@ import (
 func TestALongLookHoldsUpOnlyItsOwnDataset(t *testing.T) {
 	v := &vetter{wake: make(chan struct{}, 1), sound: map[record.ID]time.Time{}}
 	huge, small := catalog.DatasetName{Host: "huge"}, catalog.DatasetName{Host: "small"}
-	all := []look{{record.ID{1}, huge}, {record.ID{2}, huge}, {record.ID{3}, small}, {record.ID{4}, small}}
+	all := []look{
+		{id: record.ID{1}, dataset: huge}, {id: record.ID{2}, dataset: huge}, {id: record.ID{3}, dataset: small}, {id: record.ID{4}, dataset: small},
+	}
 	v.sift(all)
 	long, _ := v.next()
 	for l, found := v.next(); found; l, found = v.next() {
