@@ -60,7 +60,7 @@ A retired site releases nothing, so its failures still came back.
 | Any site removes any failure | Not built. Across a cut, the removal could override a new failure under the same key. |
 | Any other site writes the failure's hash under a key of its own | Chosen. It ends exactly that failure, and the keys keep a bound. Each other site may write one record for a failure that ends. |
 
-A site that hears of a failure only after it has released the success ends it within the leader's minute. A retirement within that minute can still bring the failure back, which is a [known issue](../docs/known-issues.md).
+A site that hears of a failure only after it has released the success ends it within the leader's minute. It also ends it as it frees the success, so a retirement within that minute brings nothing back (`TestAFailureStaysEndedWhenItsSiteIsRetired`).
 
 ## The host's wait
 

@@ -264,5 +264,6 @@ func (s StorageStatus) proviso() string {
 
 // Seen reports whether the row describes a snapshot or a bucket.
 func (r DatasetReport) Seen() bool {
-	return !slices.Contains(r.Findings, NeverSeen) && (r.Failure == nil || !r.Snapshot.IsZero())
+	agedOut := !r.Bucket && slices.Contains(r.Findings, Late) // Unless it has a Snapshot, a limit has ended them all.
+	return !slices.Contains(r.Findings, NeverSeen) && (r.Failure == nil && !agedOut || !r.Snapshot.IsZero())
 }

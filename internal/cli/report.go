@@ -324,7 +324,7 @@ func (a *app) warnOfUnmatched(ctx context.Context, all []api.Expectation) {
 	}
 	for _, e := range all {
 		if !e.Never && !slices.ContainsFunc(r.Datasets, func(row api.DatasetReport) bool {
-			return row.Seen() && glob.Match(e.Hosts, row.Host) && glob.Match(e.Datasets, row.Dataset)
+			return (row.Seen() || !row.LastBackup.IsZero()) && glob.Match(e.Hosts, row.Host) && glob.Match(e.Datasets, row.Dataset)
 		}) {
 			a.messages.Printf("warning: no backup so far matches hosts %q and datasets %q", e.Hosts, e.Datasets)
 		}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -21,7 +23,8 @@ func trashEmptyCommand(a *app, filter *api.SnapshotsRequest) *cobra.Command {
 		Short: "Give up expired snapshots before their trash period ends",
 		Long: `End the trash period of expired snapshots at every site, or with --site at one. They
 can no longer be undeleted there. Once every site has let go, "meshvault gc" frees
-their space. --all takes what "meshvault trash" lists, with the same --host and --dataset.
+their space. --all takes what "meshvault trash" lists, with the same --host and --dataset,
+but not the snapshots of hosts that are on hold.
 
 The trash is the defence against a stolen administrator's profile, so this takes the
 recovery kit. A site still keeps a snapshot that a backup or restore is using, or
@@ -70,5 +73,23 @@ func chooseTrash(ctx context.Context, a *app, filter api.SnapshotsRequest, prefi
 		return []*api.IDs{found}, err
 	}
 	trash, err := listTrash(ctx, a, filter)
-	return client.TrashBatches(trash), err
+	if err != nil {
+		return nil, err
+	}
+	holds, err := ask(ctx, a, api.HostHolds, nil)
+	if err != nil {
+		return nil, err
+	}
+	listed := len(trash)
+	trash = slices.DeleteFunc(trash, func(t api.Trashed) bool {
+		return !record.IsSealsDataset(t.Dataset) && retention.Holds(*holds).On(&record.Snapshot{Host: t.Host}) != nil
+	})
+	switch {
+	case len(trash) == listed:
+	case len(trash) == 0:
+		return nil, errors.New("every such snapshot in the trash is held with its host: see `meshvault hold --list`")
+	default:
+		a.messages.Printf("Leaving out %s whose hosts are on hold.", text.Count(listed-len(trash), "snapshot"))
+	}
+	return client.TrashBatches(trash), nil
 }

@@ -21,3 +21,6 @@ Records of earlier releases don't tell, so for five weeks the floor keeps about 
 If a job's newest snapshots are freed before its next backup, nothing is left to tell of them. That takes the recovery kit, or a trash period under a day.
 That change first dropped the limit of 27 hours, which saved a weekly job one snapshot. But such a gap was then wider by the whole span of the freed ones, and so worse than before.
 Now a step must meet both tests (`TestFreeingTheNewestSnapshotsBeforeTheNextBackupWidensAGapByTheOverrunAtMost`).
+
+**Freed before the next backup.** A site has since come to keep a bit for each hour of a freed snapshot, for the evidence. A commit now takes its previous date from those too, so such a step no longer looks empty (`TestPreviousTellsOfSnapshotsThatHaveBeenFreed`).
+The bits don't name the job, so another job's can only make the floor keep more. A commit reads one more row. A site that was added or rebuilt after a checkpoint lacks the bits, so the limit of 27 hours stays for that case.

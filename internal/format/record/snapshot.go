@@ -143,7 +143,7 @@ type Snapshot struct {
 	// Started is what the origin's clock said as the backup began, to the second. It is zero in imports, and from hosts of release 0.5.
 	Started time.Time `json:"started,omitzero"`
 	// Previous is the Time, to the second, of the job's last snapshot that the origin knew, even a forgotten one.
-	// It is zero if the origin found none, and up to release 0.5.
+	// It is later if the dataset may have had one since that is freed. It is zero if the origin found none, and up to release 0.5.
 	Previous time.Time `json:"-"`
 	// Annotations are notes of the program that made it. See MaxAnnotations.
 	Annotations map[string]string `json:"annotations,omitempty"`

@@ -121,6 +121,7 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 			seen[catalog.DatasetName{Host: b.Host, Dataset: b.Name}], seen[catalog.DatasetName{Host: b.Host}] = true, true
 		}
 	}
+	rows = append(rows, j.agedOut(seen)...)
 	rows = append(rows, j.neverSeen(seen)...)
 	uncovered := central.uncovered(rows)
 	standing, _ := f.sortFailures()
@@ -173,6 +174,19 @@ func (j *judge) dataset(now *digest) api.DatasetReport {
 	}
 	shown.Findings, shown.LastBackup = gravestFirst(all), last
 	return shown
+}
+
+// agedOut returns a row for each late dataset of which an age limit has left nothing, unless seen has it, and adds those to seen.
+func (j *judge) agedOut(seen map[catalog.DatasetName]bool) (rows []api.DatasetReport) {
+	for name, last := range catalog.AgedOut(j.r, func(name catalog.DatasetName) bool { return !seen[name] }) {
+		if within := j.dues.within(j.r, name); within > 0 && j.now.Sub(last) > within {
+			rows = append(rows, api.DatasetReport{
+				Host: name.Host, Dataset: name.Dataset, Findings: []api.Finding{api.Late}, Time: last, LastBackup: last, Revoked: j.revoked(name.Host),
+			})
+			seen[name], seen[catalog.DatasetName{Host: name.Host}] = true, true
+		}
+	}
+	return rows
 }
 
 func (j *judge) withSites(e catalog.Entry, claims catalog.Claims) *catalog.Entry {

@@ -19,6 +19,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 var morning = time.Date(2027, 1, 5, 8, 0, 0, 0, time.UTC)
@@ -317,4 +318,28 @@ func TestWhatIsExpectedByNameIsMissed(t *testing.T) {
 	if rows := s.shows("db[never_seen] ghost[never_seen] db[]").Datasets; rows[0].Dataset != "dump" {
 		t.Errorf("the dataset that is missed is %q", rows[0].Dataset)
 	}
+}
+
+func TestADatasetThatALimitHasEmptiedIsStillLate(t *testing.T) {
+	s := newSite(t, "a")
+	kv.Store(s.tx, []byte(kv.FormatKey), version.Latest)
+	free := func() {
+		s.Trash.Release(s.tx, s.Trash.Due(s.tx, 0), 0)
+		s.Log.Tidy(s.tx)
+	}
+	s.commit("hr", 0, record.Snapshot{Dataset: "files"})
+	s.check(s.Lives.Forget(s.tx, s.commit("hr", 16*day, record.Snapshot{Dataset: "forgotten"})))
+	s.Lives.EndKnowing(s.tx, ledger.Vector(s.tx), []record.ID{s.commit("hr", 16*day, record.Snapshot{Dataset: "payroll"})})
+	free()
+	if row := s.shows("hr[late] hr[]").Datasets[0]; row.Dataset != "payroll" || morning.Sub(row.LastBackup).Round(day) != 16*day {
+		t.Errorf("the report has %+v", row)
+	}
+
+	s.check(s.expect(api.Expectation{Hosts: "hr", Datasets: "payroll", Never: true}))
+	s.shows("hr[]")
+	s.check(s.expect(api.Expectation{Hosts: "hr", Datasets: "payroll"}))
+	s.shows("hr[late] hr[]")
+	s.check(s.Lives.Forget(s.tx, s.commit("hr", 3*day, record.Snapshot{Dataset: "payroll"})))
+	free()
+	s.shows("hr[]")
 }

@@ -107,7 +107,9 @@ func (u *update) applyExpire(r *record.Record) {
 				u.defendCovers(s, r)
 			}
 			byLimit := e.Aged && (aged(u.tx, s, l) || !slices.Contains(l.Successors, record.ID{})) // An operator's word stands, whichever came first.
-			l.Successors = with(l.Successors, e.Successor)
+			if l.Successors = with(l.Successors, e.Successor); byLimit {
+				u.noteAgedOut(s)
+			}
 			if e.Successor.IsZero() && !e.Aged {
 				u.dropPolicyExpiry(s, e.Life)
 			}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -13,17 +14,23 @@ import (
 const (
 	freedHoursPrefix = "r2" // + host, dataset, block -> bits
 	blockHours       = 1024
+	// An age limit can end all that is left of a dataset that has stopped, which must not make the dataset look well.
+	agedOutPrefix = "r3" // + host, dataset -> the last hour of a snapshot that a limit ended, and on which no other built
 )
 
 func freedHoursKey(name DatasetName) table.Key {
 	return table.Key(freedHoursPrefix).Name(name.Host).Name(name.Dataset)
 }
 
+func hourOf(t time.Time) uint64 { return uint64(max(0, t.Unix())) / 3600 }
+
+func middleOf(hour uint64) time.Time { return time.Unix(int64(hour)*3600+1800, 0) }
+
 func (u *update) noteFreedHour(s *stored) {
 	if kv.Format(u.tx) < 6 || s.snapshot.OfBucket() {
 		return
 	}
-	hour := uint64(max(0, s.snapshot.Time.Unix())) / 3600
+	hour := hourOf(s.snapshot.Time)
 	key, bits := freedHoursKey(DatasetName{s.snapshot.Host, s.snapshot.Dataset}).Number(hour/blockHours), make([]byte, blockHours/8)
 	old, _ := u.tx.Get(key)
 	copy(bits, old)
@@ -33,12 +40,40 @@ func (u *update) noteFreedHour(s *stored) {
 
 // FreedHours yields the middle of each hour in which a dataset had a snapshot that this site has freed, the earliest first.
 func FreedHours(r kv.Reader, name DatasetName) iter.Seq[time.Time] {
+	return freedHoursFrom(r, name, time.Time{})
+}
+
+// freedHoursFrom yields the FreedHours from that of a date on.
+func freedHoursFrom(r kv.Reader, name DatasetName, from time.Time) iter.Seq[time.Time] {
 	return func(yield func(time.Time) bool) {
-		for k, bits := range freedHoursKey(name).All(r) {
+		first := hourOf(from)
+		for k, bits := range r.Scan(freedHoursKey(name).Number(first/blockHours), kv.PrefixEnd(freedHoursKey(name))) {
 			for i := range uint64(len(bits) * 8) {
-				if bits[i/8]&(1<<(i%8)) != 0 && !yield(time.Unix(int64(table.LastNumber(k)*blockHours+i)*3600+1800, 0)) {
+				if hour := table.LastNumber(k)*blockHours + i; hour >= first && bits[i/8]&(1<<(i%8)) != 0 && !yield(middleOf(hour)) {
 					return
 				}
+			}
+		}
+	}
+}
+
+// noteAgedOut is for a snapshot that an age limit has expired.
+func (u *update) noteAgedOut(s *stored) {
+	if kv.Format(u.tx) < 7 || len(s.Down) > 0 || s.snapshot.OfBucket() {
+		return
+	}
+	key := table.Key(agedOutPrefix).Name(s.snapshot.Host).Name(s.snapshot.Dataset)
+	last, _ := kv.Load[uint64](u.tx, key)
+	kv.Store(u.tx, key, max(last, hourOf(s.snapshot.Time)))
+}
+
+// AgedOut yields those of the datasets that pass a test whose newest freed snapshot an age limit has ended, with the middle of its hour.
+func AgedOut(r kv.Reader, test func(DatasetName) bool) iter.Seq2[DatasetName, time.Time] {
+	return func(yield func(DatasetName, time.Time) bool) {
+		for _, row := range table.Take(table.Key(agedOutPrefix).All(r), -1) {
+			name, last := datasetOf(row.Key), middleOf(kv.Decode[uint64](row.Value))
+			if test(name) && len(slices.Collect(freedHoursFrom(r, name, last.Add(time.Hour)))) == 0 && !yield(name, last) {
+				return
 			}
 		}
 	}

@@ -46,10 +46,22 @@ func (sn *Snapshots) Previous(r kv.Reader, s *record.Snapshot) time.Time {
 			break
 		}
 		if e.Snapshot.Job() == s.Job() && !s.Alternates(&e.Snapshot) {
-			return e.Snapshot.Time
+			return lastBetween(r, &e.Snapshot, s.Time)
 		}
 	}
 	return time.Time{}
+}
+
+// lastBetween returns the date of a job's last known snapshot, or a later one if the dataset may have had one since that has been freed.
+// Of that only the hour is known, and not the job.
+func lastBetween(r kv.Reader, known *record.Snapshot, now time.Time) time.Time {
+	last := known.Time
+	for middle := range freedHoursFrom(r, DatasetName{known.Host, known.Dataset}, known.Time) {
+		if begin := middle.Truncate(time.Hour); !begin.After(now) {
+			last = slices.MaxFunc([]time.Time{begin, known.Time.Add(time.Second)}, time.Time.Compare)
+		}
+	}
+	return last
 }
 
 // Siblings returns the heads that were made apart from e, which has none unless it is a head itself.

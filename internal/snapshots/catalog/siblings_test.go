@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -102,5 +103,29 @@ func TestPreviousIsTheJobsLastSnapshotEvenIfThatIsForgotten(t *testing.T) {
 	}
 	if got := a.Snapshots.Previous(a.Disk, draft(3, 10)); !got.IsZero() {
 		t.Errorf("a new job's is of %s", got)
+	}
+}
+
+func TestPreviousTellsOfSnapshotsThatHaveBeenFreed(t *testing.T) {
+	for _, later := range []time.Duration{time.Minute, 26 * time.Hour} {
+		a, b, c, _ := lockers(t)
+		draft := func(after time.Duration) *record.Snapshot {
+			return &record.Snapshot{Host: "web", Dataset: "d", Key: record.NewKey(), Time: atHour(0).Truncate(time.Hour).Add(after)}
+		}
+		kept, _ := a.Listings.Commit(a.Disk, *draft(0))
+		freed, _ := a.Listings.Commit(a.Disk, *draft(later))
+		a.forgets(freed, true)
+		for _, l := range []locker{a, b, c} {
+			converge(a, b, c)
+			l.empties(freed)
+		}
+		converge(a, b, c)
+		if _, known := a.Snapshots.Lookup(a.Disk, freed); known {
+			t.Fatal("the snapshot is not freed")
+		}
+		next := draft(48 * time.Hour)
+		if next.Previous = a.Snapshots.Previous(a.Disk, next); next.CameNextAfter(new(a.entry(kept).Snapshot)) {
+			t.Errorf("a backup seems to follow the first at once, though one from %s after that has been freed", later)
+		}
 	}
 }
