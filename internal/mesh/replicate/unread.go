@@ -11,8 +11,12 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// unreadEvery is how soon a hold ends once the site has the records.
-const unreadEvery = 100 * time.Millisecond
+const (
+	// unreadEvery is how soon a hold ends once the site has the records.
+	unreadEvery = 100 * time.Millisecond
+	// briefHold is too short to be logged. Each batch of expiries makes one.
+	briefHold = 2 * time.Second
+)
 
 // followUnread keeps the scheduler told how far behind the site is in each site's records.
 func (d *director) followUnread() {
@@ -34,17 +38,20 @@ func (d *director) noteUnread() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now, c := time.Now(), &d.catchUp
-	d.queue.Behind(now, lags)
-	ours, theirs := d.queue.Holding()
-	if c.ours || c.theirs { // One of several holds may have ended.
+	if c.holds != (holds{}) { // One of several may end.
 		wait.Wake(d.wake)
 	}
-	if ours && !c.ours {
-		c.began, c.tonight = now, false
+	d.queue.Behind(now, lags)
+	var on holds
+	if on.ours, on.theirs = d.queue.Holding(); c.holds == (holds{}) {
+		c.since = now
 	}
-	if ours != c.ours || theirs != c.theirs {
-		c.ours, c.theirs = ours, theirs
-		d.Log.Info("catching up", "held_for_own_records", ours, "held_for_peers_records", theirs, "lags", lags, "asked", c.asked)
+	if c.holds = on; on != c.logged && (on == (holds{}) || now.Sub(c.since) >= briefHold) {
+		if on.ours && !c.logged.ours {
+			c.began, c.tonight = c.since, false
+		}
+		c.logged = on
+		d.Log.Info("catching up", "held_for_own_records", on.ours, "held_for_peers_records", on.theirs, "lags", lags, "asked", c.asked)
 	}
 }
 
@@ -69,11 +76,15 @@ func unreadByAuthor(r kv.Reader, contacts []gossip.Contact) map[string]uint64 {
 	return unread
 }
 
-// catchUp is what the log tells of the last time that the site was far behind.
+// holds says whether snapshots wait for this site's reading of records, and for another's.
+type holds struct{ ours, theirs bool }
+
+// catchUp is what the log tells of holds.
 type catchUp struct {
-	began time.Time
-	// ours and theirs are what the scheduler last said of its holds.
-	ours, theirs bool
+	// holds are as the scheduler last said, and logged as the log did.
+	holds, logged holds
+	// since is since when any has been on, and began when the last that was logged for this site's reading began.
+	since, began time.Time
 	// asked counts the term's requests, but for those of offered segments.
 	asked struct{ Plans, Segments int }
 	// tonight says that the site has since asked for a snapshot that was made after it began.

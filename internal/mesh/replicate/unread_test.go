@@ -29,8 +29,8 @@ func testRecordsComeFirst(t *testing.T, silent bool) {
 	healed := time.Now()
 	returned.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
 		first := firstRecord(call)
-		if first > 0 { // The records come at 2,000 a second.
-			wait.Sleep(ctx, time.Second+time.Duration(first)*time.Second/2000-time.Since(healed))
+		if first > 0 { // The records come at 400 a second.
+			wait.Sleep(ctx, time.Second+time.Duration(first)*time.Second/400-time.Since(healed))
 		}
 		if silent && first > hosts {
 			return rpc.Errorf(rpc.Unavailable, "no more records")

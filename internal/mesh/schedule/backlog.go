@@ -23,11 +23,11 @@ func (s *Scheduler) wasMissed(now time.Time, t *Transfer) bool {
 	})
 }
 
-// isLate reports whether a job's newest snapshot is of an earlier night: it is old, or the site has been far behind since
-// it was made. A bucket's seals never are, since tonight's needs all that they do.
+// isLate reports whether a job's newest snapshot is of an earlier night: it is old, or came in a backlog of records.
+// A bucket's seals never are, since tonight's needs all that they do.
 func (s *Scheduler) isLate(t *Transfer) bool {
 	h := s.holds.get(t.MadeAt)
-	return !t.Offered() && !t.Cumulative && (t.Arrived.Sub(t.Time) > tonightFor || h != nil && t.Time.Before(h.ours.began))
+	return !t.Offered() && !t.Cumulative && (t.Arrived.Sub(t.Time) > tonightFor || h != nil && h.ours.brought(t))
 }
 
 // Old reports whether the transfer is of an earlier night, and nobody waits for it.

@@ -31,8 +31,8 @@ type hold struct {
 	// unread is the last count, and looked its time. least is the lowest count of this backlog, and fell its time.
 	unread, least uint64
 	looked, fell  time.Time
-	// began is when this backlog, or the last, was found.
-	began time.Time
+	// began is when this backlog, or the last, was found, and lasted when it was last seen.
+	began, lasted time.Time
 	// spent is how long the hold has been on, and lastOn until when.
 	spent  time.Duration
 	lastOn time.Time
@@ -58,8 +58,17 @@ func (h *hold) note(now time.Time, unread uint64) {
 	} else if now.Sub(h.lastOn) >= longestHold {
 		h.spent = 0
 	}
+	if h.behind {
+		h.lasted = now
+	}
 	h.unread, h.looked = unread, now
 	h.on = h.behind && now.Sub(h.fell) < holdStall && h.spent < longestHold
+}
+
+// brought reports whether a snapshot was made before the backlog was found, and became pending with it.
+// An ordinary day's expiry is such a backlog for a moment, and says nothing of the snapshots before and after.
+func (h *hold) brought(t *Transfer) bool {
+	return t.Time.Before(h.began) && t.Arrived.After(h.began.Add(-formingTime)) && t.Arrived.Before(h.lasted.Add(formingTime))
 }
 
 // Behind takes the lag of each site that has one. It should be called before Pending, and several times a second while Holding.

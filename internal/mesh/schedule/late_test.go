@@ -85,3 +85,15 @@ func TestRequestsOfABacklogThatWaitAtTheSenderLeaveRoomForTonight(t *testing.T) 
 	m.service = 0
 	within(t, "tonight's", m.finish(m.backUp(0, "h", m.data(mib))), time.Second, 0.5)
 }
+
+func TestABurstOfRecordsMakesNoLaterSnapshotLate(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 2)
+	s, long := m.sites[1], m.save(0, "a backup that takes an hour", nil).Snapshot
+	s.Behind(m.now.Add(time.Minute), map[string]Lag{"0": {Unread: 2 * farBehind}})
+	s.Behind(m.now.Add(time.Minute+time.Second), nil)
+	s.Pending(m.now.Add(time.Hour), long)
+	if s.NextCheck().Old() {
+		t.Error("it counts as one of an earlier night")
+	}
+}
