@@ -69,6 +69,9 @@ With 12,000 hosts on 31 machines, and caps, the returned site asked for 29 plans
 ## What went wrong
 
 - **My first guess was that the returned site's own fetching was all.** With only that held, the three others took its processors as soon as they had its records, which is long before it has theirs.
+- **A full link finished nothing.** A snapshot has no place in the order until it has been planned, so all plans went before any data. Under the caps above, tonight's snapshots came faster than a link carried their plans.
+  A healthy site had asked for 265 plans and no segment after 105 s, and listed the first sampled snapshot after 446 s. While data waits, the first pages of missed snapshots' plans now get an eighth of the link.
+  In `TestALinkFinishesWhatItHasPlannedWhileMissedSnapshotsOutrunIt`, 1,000 requests listed one before, and now list over 450 of a possible 500. The cost: after a return the smallest need is found eight times later, which is under a minute for Halvard (computed).
 - **A burst of expiries is a backlog too,** for 30 to 100 ms. Each such hold wrote two lines to the log. It also made every unoffered snapshot late that had begun before it, however long after it committed. Only what arrives with the backlog is now late, and holds of under 2 s are not logged.
 - The hold first ended at 128 records. A night at 480 times the real rate kept the count just above that, for 7 s.
 - The test of the hold was wrong twice. First it let a later batch block an earlier one, so that no record came for 10 s. Then its records came so fast that it passed without the hold.
@@ -86,7 +89,5 @@ With 12,000 hosts on 31 machines, and caps, the returned site asked for 29 plans
 
 **Without caps, the copies' p99 is 4 to 14 times an ordinary night's, and the target is 1.5.** No queue is shared, but the processors are: the nodes kept 22 to 25 of the 32 busy, in a flat profile.
 Chunks of eight bytes on such links come a hundred times as fast as real ones could. Slowing a backlog whenever commits are slow would cure that, and would slow the rebuild of a busy site, which has its own target.
-
-On a link that is very slow for its manifests, all plans of a class go before any data, since a snapshot has no place in the order until it has been planned. Under the caps above, a healthy site had asked for 265 plans and no segment after two minutes.
 
 `grep 'catching up'` in a leader's log gives each hold and the requests so far. `grep 'serving a backlog'` in any node's gives the segments that it was asked for, and how many it encoded.

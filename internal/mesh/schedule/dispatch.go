@@ -141,6 +141,7 @@ func (s *Scheduler) nextUnasked(now time.Time, allowed func(*Segment) bool) (Fet
 func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	t, size, from := seg.Transfer, s.likely(seg), seg.source(l)
 	onCredit := l.account(seg.class, size)
+	l.shareWithOpeners(seg, size)
 	if seg.Plan == nil && t.of != nil && seg.class.leads() {
 		t.of.spent += int64(seg.Size)
 	}
@@ -242,7 +243,7 @@ func (s *Scheduler) first(now time.Time, l *Link, from, to class) *Segment {
 				return nil
 			}
 			own.left = true
-			l.left = append(l.left, leftEntry{l.queues[c].pop(), now})
+			l.left = append(l.left, leftEntry{l.queueOf(e.seg).pop(), now})
 		}
 	}
 	return nil

@@ -36,3 +36,49 @@ func TestAnOfferThatItsCommitOvertookSparesTheWaitForAPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkFinishesWhatItHasPlannedWhileMissedSnapshotsOutrunIt(t *testing.T) {
+	s, now := New(1), epoch
+	s.Link("a").Tune(true, 250*time.Millisecond, 0)
+	const planBytes, dataBytes, steps = 10 << 10, 30 << 10, 1000
+	var flying []Fetch
+	planned, fetched, listed := map[*Transfer]bool{}, map[*Transfer]bool{}, 0
+	for i := range steps { // In each step two snapshots come, and the link delivers one request.
+		now = now.Add(time.Second)
+		for k := range byte(2) {
+			id := record.ID{k, byte(i), byte(i >> 8)}
+			s.Pending(now, Snapshot{ID: id, Dataset: Dataset{Host: id.String()}, Time: now, Ahead: true, Unbounded: true})
+		}
+		for c := s.NextCheck(); c != nil; c = s.NextCheck() {
+			result := Result{Outcome: Lacking, Holders: []string{"a"}}
+			switch {
+			case fetched[c]:
+				result.Outcome, listed = Over, listed+1
+			case planned[c]:
+				result.Wants = []Want{{ID: segment.ID(c.ID), Size: dataBytes}}
+			default:
+				result.Plan = &Plan{Root: segment.ID(c.ID)}
+			}
+			s.Checked(now, c, result)
+		}
+		for len(flying) < 4 {
+			f, ok := s.NextFetch(now)
+			if !ok {
+				break
+			}
+			flying = append(flying, f)
+		}
+		f := flying[0]
+		if flying = flying[1:]; f.Plan != nil {
+			planned[f.Transfer] = true
+			s.Planned(now, f.Segment, planBytes, 0, Page{Data: dataBytes})
+		} else {
+			fetched[f.Transfer] = true
+			s.Fetched(now, f.Segment, dataBytes, 0)
+			s.Stored(f.Segment)
+		}
+	}
+	if listed < steps*45/100 {
+		t.Errorf("%d requests listed %d snapshots, which need two each", steps, listed)
+	}
+}

@@ -6,9 +6,22 @@ import (
 	"time"
 )
 
+// While data waits, the openers of its class get one byte of the link for each dataPerOpener of that.
+// Otherwise a link that gets snapshots faster than it carries their plans would finish none.
+const dataPerOpener = 7
+
+// isOpener reports whether the segment is the first page of a missed snapshot's plan. It goes
+// first by its rank, since a snapshot has no place in the order until that page has told its need.
+func (seg *Segment) isOpener() bool {
+	return seg.backlog && seg.Plan != nil && seg.Plan.Skip == 0 && seg.Transfer.errand == nil
+}
+
 // linkQueue holds the segments that a link's site can serve.
 type linkQueue struct {
-	queues [classes]heap[entry]
+	// queues has one for each class, and then one for each class's openers.
+	queues [2 * classes]heap[entry]
+	// openerCredit is the bytes that openers may take ahead of the data of their class.
+	openerCredit int
 	// left are those that it has left to other links, oldest first.
 	left []leftEntry
 	// pool counts them all, and live is their number. Entries beyond that are stale.
@@ -63,7 +76,7 @@ func (q *linkQueue) push(seg *Segment) {
 	if !seg.Want.Segment.Sequential() {
 		run = shuffle(run + q.seed)
 	}
-	q.queues[seg.class].push(entry{seg, seg.version, t.rank(), t.sequence, run})
+	q.queueOf(seg).push(entry{seg, seg.version, t.rank(), t.sequence, run})
 	q.count(seg, 1)
 	q.live++
 }
@@ -74,11 +87,31 @@ func (q *linkQueue) forget(seg *Segment) {
 	q.live--
 }
 
+func (q *linkQueue) queueOf(seg *Segment) *heap[entry] {
+	if seg.isOpener() {
+		return &q.queues[classes+seg.class]
+	}
+	return &q.queues[seg.class]
+}
+
+// head returns the entry of a class that is next. It is the first of its queue.
 func (q *linkQueue) head(c class) (entry, bool) {
-	for {
-		if e, ok := q.queues[c].first(entry.stale); !ok || !q.holdsBack(c, e) {
-			return e, ok
-		}
+	e, ok := q.queues[c].first(entry.stale)
+	for ok && q.holdsBack(c, e) {
+		e, ok = q.queues[c].first(entry.stale)
+	}
+	if opener, waits := q.queues[classes+c].first(entry.stale); waits && (!ok || q.openerCredit >= 0 && opener.before(e)) {
+		return opener, true
+	}
+	return e, ok
+}
+
+// shareWithOpeners accounts for a segment that starts. The debt is one opener's at most, and the credit about a megabyte.
+func (q *linkQueue) shareWithOpeners(seg *Segment, size int) {
+	if seg.isOpener() {
+		q.openerCredit = max(q.openerCredit-size, -size)
+	} else {
+		q.openerCredit = min(q.openerCredit+(size+dataPerOpener-1)/dataPerOpener, maxMoving*usualPlan/dataPerOpener)
 	}
 }
 
@@ -93,7 +126,7 @@ func (q *linkQueue) firstLeft() (entry, bool) {
 func (q *linkQueue) takeBack(now time.Time) {
 	q.left = slices.DeleteFunc(q.left, func(e leftEntry) bool {
 		if !e.stale() && now.Sub(e.at) >= leftFor {
-			q.queues[e.seg.class].push(e.entry)
+			q.queueOf(e.seg).push(e.entry)
 			return true
 		}
 		return e.stale()
