@@ -600,6 +600,7 @@
 - [A full site spends its hosts' kept room on a copy for which nothing is freed, and then refuses their backups](shared-data-takes-kept-room.md)
 - [Over 150 kbit/s, `status` called a busy link unreachable for some seconds at a time](slow-link-is-called-unreachable.md)
 - [After its nodes had stalled, a full site did not take the snapshot that would make room](stalls-keep-a-full-site-behind.md)
+- [A returning site fetched most of its backlog before tonight's snapshot](returning-site-fetches-history-before-tonight.md)
 - [A test of pushes failed once under the race detector](test-of-pushes-fails-now-and-then.md)
 - [Two tests fail on a machine with twenty times more work than cores](two-tests-fail-at-a-load-of-600.md)
 
@@ -1700,7 +1701,6 @@
 - [While one snapshot's file list is lost at every site, a site frees none of the packs whose users it can't tell.](lost-manifest-stops-upgraded-site.md)
 - [A site that has lost packs frees nothing while another site is away](lost-packs-stop-collection-while-a-site-is-away.md)
 - [A host can use its whole quota on each side of a cut](quota-once-on-each-side.md)
-- [A returning site fetches most of its backlog before tonight's snapshot](returning-site-fetches-history-before-tonight.md)
 
 ## test/known/storage
 
