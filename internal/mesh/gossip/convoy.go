@@ -10,7 +10,7 @@ import (
 // See journal/reading-a-backlog.md.
 const (
 	// A link waits for one that has over abreast more records left, but not for one that has over outOfSight more.
-	abreast, outOfSight = 256, 8 * FarBehind
+	abreast, outOfSight = 128, 8 * FarBehind
 	// Nor does it wait for one whose peer has taken nothing for stalledAfter.
 	stalledAfter = 2 * time.Second
 	// After a batch it waits at most holdPerRecord for each of its records, so it always sends a thousand a second.
@@ -31,18 +31,19 @@ type place struct {
 	moved time.Time
 }
 
-// note takes the place of the link to a site, and reports whether that link is ahead of another for which it should wait.
-func (c *convoy) note(site string, own place, now time.Time) (ahead bool) {
+// note takes the place of the link to a site. It reports whether that link has others in sight, and whether it is ahead of one.
+func (c *convoy) note(site string, own place, now time.Time) (accompanied, ahead bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.places == nil {
 		c.places = map[string]place{}
 	}
 	c.places[site] = own
-	for _, other := range c.places {
-		if own.left > 0 && other.left > own.left+abreast && other.left <= own.left+outOfSight && now.Sub(other.moved) < stalledAfter {
-			return true
+	for name, other := range c.places {
+		apart := max(own.left, other.left) - min(own.left, other.left)
+		if name != site && min(own.left, other.left) > 0 && apart <= outOfSight && now.Sub(other.moved) < stalledAfter {
+			accompanied, ahead = true, ahead || other.left > own.left+abreast
 		}
 	}
-	return false
+	return accompanied, ahead
 }

@@ -114,6 +114,8 @@ type Link struct {
 	relayAll bool
 	// moved is as in place. The link need not wait for others after heldUntil.
 	moved, heldUntil time.Time
+	// accompanied means that it keeps abreast of other links. It then stays narrow, since what waits at one peer has been applied at another.
+	accompanied bool
 	// lastReply is how long the last batch took to be taken, and quickestReply the least that any exchange has.
 	lastReply, quickestReply time.Duration
 	// redundant means that the peer gets the same backlog sooner from another site.
@@ -347,7 +349,7 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 	}
 	l.redundant = reply.Redundant && x.size > 0 && l.relayAll && l.backlog
 	switch {
-	case !l.backlog || l.redundant:
+	case !l.backlog || l.redundant || l.accompanied:
 		l.widened = 0
 	case reply.Taken && took < briskReply:
 		l.widened = min(l.widened+x.size, (maxWidth-1)*maxBytesInFlight)

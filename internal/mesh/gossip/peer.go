@@ -285,7 +285,9 @@ func (p *peer) converse(ctx context.Context, way route, opening handshake) error
 
 // nextExchange is Link.Next for a link that keeps abreast of the others.
 func (p *peer) nextExchange(r kv.Reader, now time.Time) (*Exchange, time.Duration) {
-	if p.convoy.note(p.name, p.link.place(now), now) && now.Before(p.link.heldUntil) {
+	accompanied, ahead := p.convoy.note(p.name, p.link.place(now), now)
+	p.link.accompanied = accompanied
+	if ahead && now.Before(p.link.heldUntil) {
 		return nil, spacing
 	}
 	return p.link.Next(r, now)
