@@ -392,3 +392,4 @@ Two more changed with the fixes for clones and locks. The lock model has its upp
 The script for uploads of the same bytes gave way to `TestTheSameBytesAtOncePayOnce`. It could not have passed: it raised the quota in each round, until the sixteenth that is kept for small writes no longer left room for two copies. With that sixteenth added, it showed the bug on 0.6, and passed all 30 rounds with the fix.
 
 `TestAHostsOnlyKeeperLooksForRotBeforeItAnswers` now hides its rot from the nodes' review of changed files, which had found it with no look at all. That is stricter.
+The tests of stamps are new in this release. They now give a clone its original's cache path, and demand that the shared past is of neither.

@@ -62,13 +62,16 @@ Nothing can tell a clone's first backup from a reinstallation's. So the earlier 
 | The kernel's boot ID | Not built. One machine never returns to an earlier boot, so it is exact. But it misses machines that are restarted between backups, can't tell a clone's first backup from a restart, and needs code for each system. |
 | A counter in the cache | Clones that start at the same minute both count from 10 to 11, for ever. The steps are now random. |
 | A cache that is behind takes a new machine ID at once | Not built. A machine that is rolled back and later loses its cache would return to its first ID, and `latest` would refuse to choose. So would one with two caches. |
-| **A cache that is behind forks, and takes a new ID only once the original has answered** | Chosen |
+| A cache that is behind forks, and alone takes a new ID once the original has named it | Built first. A model that wrote none of the code [broke it in four ways](bugs/stamps-gave-the-past-to-the-faster-clone.md). |
+| **A cache that is behind forks. If the old line goes on too, both take a new ID** | Chosen |
 
-A fork counts only for policies, where an error keeps more. The original answers by naming the fork in its next stamp, which only a cache that is not behind does.
+A fork counts only for policies, where an error keeps more. A cache that is not behind, and sees a fork of its line, takes a new salt for its ID. That answers all its forks at once, and they do the same.
+An empty cache takes over the dataset's salt, unless the dataset is cloned. A cache in another folder, or on a machine with another ID, starts a line of its own and is no fork.
 A fork also records how far the old line had come. Without that, a second rollback to the same image would pass for the original, once the line's later snapshots were freed.
 
-- A record grows by about 15 bytes, and the start of a backup reads one more record, or up to 32 if the cache is behind.
+- A record grows by about 15 bytes, and the start of a backup reads those since the cache's last snapshot, which is usually one. It reads the whole dataset if that has had such a clone.
 - A reinstalled or rolled-back host keeps both histories for about eight days. A job that runs on a new machine each time keeps all of its last eight days, unless it gives `--machine-name`.
 - A clone with equal IDs whose cache was emptied is still not found. It leaves the same records as a second user of one machine.
 - Such clones are one machine until a site knows that one is behind: for one backup if they start together, and for the length of a cut.
-- One that backs up only once or twice looks like a rollback and its undoing, so its snapshots join the original's history after that week.
+- One that backs up only once looks like a rollback and its undoing, so its snapshot joins the original's history after that week.
+- If such a clone and its original each back up one dataset from two caches, each cache gets an ID of its own. `--machine-name` ends that.

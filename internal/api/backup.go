@@ -121,7 +121,7 @@ type BeginResponse struct {
 	// OtherJobs are the dataset's other recent jobs. The commit says which of them it has outlived.
 	OtherJobs []JobSources `cbor:",omitzero"`
 	// Stamps are the dataset's latest, from which the host makes the commit's.
-	Stamps []record.Stamp `cbor:",omitzero"`
+	Stamps record.KnownStamps `cbor:",omitzero"`
 	// Fence is as in a FenceResponse.
 	Fence *Fence `cbor:",omitzero"`
 }

@@ -1,10 +1,8 @@
 package ingest
 
 import (
-	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 // sameJob returns the snapshot that a backup of this job should build on. Two jobs may
@@ -20,31 +18,6 @@ func (in *Service) sameJob(r kv.Reader, s *record.Snapshot, preferred record.ID)
 		}
 	}
 	return record.ID{}
-}
-
-// maxStamps bounds how far back latestStamps looks.
-const maxStamps = 32
-
-// latestStamps returns the stamps of a dataset's heads, and of the snapshots that it has got since the one which the host's cache describes.
-func (in *Service) latestStamps(r kv.Reader, req *api.BeginRequest, heads []record.ID) (stamps []record.Stamp) {
-	seen := map[record.ID]bool{}
-	add := func(e *catalog.Entry) {
-		if seen[e.ID] = true; !e.Snapshot.Stamp.IsZero() {
-			stamps = append(stamps, e.Snapshot.Stamp)
-		}
-	}
-	for e := range in.Catalog.Dataset(r, req.Host, req.Dataset) {
-		if add(&e); e.ID == req.Prefer || len(seen) == maxStamps {
-			break
-		}
-	}
-	for _, id := range heads {
-		if !seen[id] {
-			e, _ := in.Catalog.Lookup(r, id)
-			add(&e)
-		}
-	}
-	return stamps
 }
 
 // followsOnly reports whether each snapshot of its job that s descends from is the base, has the same of the unread

@@ -31,7 +31,7 @@ type Begun struct {
 	// OtherJobs are the dataset's other recent jobs.
 	OtherJobs []api.JobSources
 	// Stamps are the dataset's latest.
-	Stamps []record.Stamp
+	Stamps record.KnownStamps
 }
 
 // Begin starts a backup and pins its base. The caller renews the pin, under the backup's key, until the commit.
@@ -63,7 +63,7 @@ func (in *Service) Begin(ctx context.Context, req *api.BeginRequest) (*Begun, er
 	}
 	begun.OtherJobs = in.otherJobs(ctx, req)
 	in.Group.Look(func(r kv.Reader) {
-		begun.Stamps = in.latestStamps(r, req, opened.Parents)
+		begun.Stamps = in.knownStamps(r, req, opened.Parents)
 		if begun.Began = in.Catalog.NextOrder(r); req.Elapsed > 0 {
 			begun.Began = in.Catalog.FirstOrder(r, req.Host, started, clock.Now())
 		}

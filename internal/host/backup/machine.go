@@ -14,9 +14,12 @@ func (b *Backup) machine() record.Machine {
 }
 
 // stamp says in a commit which computer makes it, given the dataset's latest stamps.
-func (b *Backup) stamp(commit *api.CommitRequest, known []record.Stamp) {
+func (b *Backup) stamp(commit *api.CommitRequest, known record.KnownStamps) {
 	if !b.MachineNamed && b.Time.IsZero() {
 		commit.Stamp = b.Cache.NextStamp(b.Machine, known)
+		if commit.Stamp.IsZero() && known.Salt != 0 && !known.Cloned { // Without a cache it is still the dataset's only machine.
+			commit.Stamp = record.Stamp{}.Next(known)
+		}
 	}
 	commit.Machine = commit.Stamp.Identify(b.Machine)
 }

@@ -54,8 +54,8 @@ func (e *Expiry) serveLeaderAges(_ context.Context, req *agesRequest) (reply *ag
 			reply.Snapshots = append(reply.Snapshots, e.config.Catalog.Trash.LeastAge(r, id, now.Running, now.Clock))
 		}
 		// The running time leaves out elections and stops, so only the leader that has counted all of it knows that it is complete.
-		if ran := catalog.RanBefore(r, req.Start); e.config.Clock.HasCountedSince(ran) {
-			reply.Start = max(0, now.Running-ran)
+		if ran, date := catalog.LockStart(r, req.Start); e.config.Clock.HasCountedSince(ran) {
+			reply.Start = max(0, now.Running-ran, now.Clock.Sub(date)) // Only the dates show that all its machines were suspended.
 		}
 	})
 	return reply, err

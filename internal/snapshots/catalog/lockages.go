@@ -85,11 +85,11 @@ func (u *update) applySpared(spared *record.Covered) {
 	u.coversChanged = true
 }
 
-// RanBefore returns a running time that this site had reached before it started a locking policy.
-// It is zero if another site wrote the start, or this one no longer knows.
-func RanBefore(r kv.Reader, start record.Dot) time.Duration {
+// LockStart returns a running time that this site had reached before it started a locking policy, and the date of that start.
+// The first is zero if another site wrote the start, or this one no longer knows.
+func LockStart(r kv.Reader, start record.Dot) (ran time.Duration, date time.Time) {
 	t, _ := kv.Load[lockTerm](r, table.LockTerms.Key().Dot(start))
-	return t.Ran
+	return t.Ran, time.UnixMilli(t.DateMillis)
 }
 
 // arrivalLag allows for how far the running time that a snapshot notes on arrival is behind. The leader ticks once a minute.
