@@ -27,6 +27,10 @@ const (
 	vainChecks = 2
 	// mostOvertaken is how often a collection, a failure or the freeing of a snapshot may void a batch's proofs.
 	mostOvertaken = 3
+	// A batch that has listed some snapshots ends after longestBatch, so that the rest may join others that suit their holders.
+	longestBatch = 10 * time.Second
+	// holdersEvery is how often a batch that waits for its links looks for further holders.
+	holdersEvery = 500 * time.Millisecond
 )
 
 // batchFetch is the fetching of a schedule.Batch.
@@ -63,22 +67,23 @@ func (d *director) startBatches() {
 		d.wg.Go(func() {
 			defer wait.Wake(d.wake)
 			began := time.Now()
-			err := b.run()
+			unfinished, err := b.run()
 			left := b.chains()
 			d.Log.Debug("fetched a batch", "runs", len(b.Runs), "ended", len(b.outcomes), "chains_left", len(left), "took", time.Since(began), "error", err)
-			b.end(left)
+			b.end(left, unfinished)
 		})
 	}
 }
 
-// run ends when all are listed, or the rest gets no further.
-func (b *batchFetch) run() error {
+// run ends when all are listed, the rest gets no further, or it has run for long and is unfinished.
+func (b *batchFetch) run() (unfinished bool, _ error) {
+	began := time.Now()
 	ctx, stop := wait.Unless(b.ctx, time.Second, b.isFull)
 	defer stop()
 	for vain, overtaken, failed := 0, 0, false; ; {
 		chains := b.chains()
 		if len(chains) == 0 {
-			return nil
+			return false, nil
 		}
 		found, err := b.check(ctx, chains)
 		listed := false
@@ -90,7 +95,7 @@ func (b *batchFetch) run() error {
 			continue
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 		plan := planOfChains(chains, found.Chains)
 		lacks := plan != nil || len(found.Wants) > 0
@@ -98,9 +103,12 @@ func (b *batchFetch) run() error {
 			vain = 0
 		}
 		if failed || vain > vainChecks || !lacks && !listed {
-			return nil
+			return false, nil
 		}
-		failed = lacks && !b.fetch(ctx, found.Wants, plan)
+		if listed && time.Since(began) > longestBatch {
+			return true, nil
+		}
+		failed = lacks && !b.fetch(ctx, chains, found.Wants, plan)
 	}
 }
 
@@ -155,7 +163,7 @@ func (b *batchFetch) chainOf(r kv.Reader, run []catalog.Entry, holders []*peer) 
 
 // check has a node put the chains before the gate.
 func (b *batchFetch) check(ctx context.Context, chains []chain) (*settleResult, error) {
-	order := &settleOrder{Chains: make([]gate.Chain, len(chains)), After: b.Group.Committed()}
+	order := &settleOrder{Chains: make([]gate.Chain, len(chains)), After: b.Group.Committed(), Room: b.Room}
 	for i, c := range chains {
 		order.Chains[i].Base, order.Chains[i].Next = c.base.ID, c.next
 		for _, e := range c.snapshots {
@@ -207,14 +215,25 @@ func planOfChains(chains []chain, found []chainResult) *schedule.Plan {
 }
 
 // fetch returns when the segments are durable. It reports false if some have been given up.
-func (b *batchFetch) fetch(ctx context.Context, wants []want, plan *schedule.Plan) bool {
+func (b *batchFetch) fetch(ctx context.Context, chains []chain, wants []want, plan *schedule.Plan) bool {
 	b.mu.Lock()
 	t, done := b.queue.BatchErrand(b.Batch, scheduled(wants, 0), plan)
 	b.mu.Unlock()
-	wait.Wake(b.wake)
-	select {
-	case <-done:
-	case <-ctx.Done():
+	for holders, waiting := b.Holders, true; waiting; {
+		if more := b.moreHolders(chains, holders); more != nil {
+			b.mu.Lock()
+			holders = slices.Concat(holders, more)
+			b.queue.Holders(t, holders)
+			b.mu.Unlock()
+		}
+		wait.Wake(b.wake)
+		select {
+		case <-done:
+			waiting = false
+		case <-ctx.Done():
+			waiting = false
+		case <-time.After(holdersEvery):
+		}
 	}
 	b.mu.Lock()
 	b.queue.EndErrand(t)
@@ -224,20 +243,46 @@ func (b *batchFetch) fetch(ctx context.Context, wants []want, plan *schedule.Pla
 	return awaitAttempts(ctx, arriving) && failures == 0
 }
 
+// moreHolders returns the further sites that list all of the chains, or nil.
+func (b *batchFetch) moreHolders(chains []chain, known []string) (more []string) {
+	b.Group.Look(func(r kv.Reader) {
+		lookup := b.Catalog.Snapshots.Lookups(r)
+		first, _ := lookup(chains[0].snapshots[0].ID)
+		for _, site := range first.Holders {
+			lacks := func(was catalog.Entry) bool { e, _ := lookup(was.ID); return !slices.Contains(e.Holders, site) }
+			if !slices.Contains(known, site) && !slices.ContainsFunc(chains, func(c chain) bool { return slices.ContainsFunc(c.snapshots, lacks) }) {
+				more = append(more, site)
+			}
+		}
+	})
+	return more
+}
+
 // end has the first snapshot of each chain that is left go alone, since the rest may only have waited for it.
-// If the batch has listed nothing, they all do.
-func (b *batchFetch) end(left []chain) {
+// If the batch has listed nothing, they all do. If it is unfinished, none does.
+func (b *batchFetch) end(left []chain, unfinished bool) {
 	rest := schedule.Failed
 	for _, outcome := range b.outcomes {
 		if outcome == schedule.Over {
 			rest = schedule.Again
 		}
 	}
+	holders := map[record.ID][]string{}
 	for _, c := range left {
-		b.giveUp(c, rest)
+		if b.giveUp(c, rest); unfinished {
+			b.outcomes[c.snapshots[0].ID] = schedule.Again
+		}
+		for _, e := range c.snapshots {
+			holders[e.ID] = e.Holders
+		}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	for _, t := range slices.Concat(b.Runs...) {
+		if sites, isLeft := holders[t.ID]; isLeft {
+			b.queue.Holders(t, sites)
+		}
+	}
 	b.queue.EndBatch(time.Now(), b.Batch, b.outcomes)
 }
 

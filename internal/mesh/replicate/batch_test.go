@@ -27,11 +27,15 @@ import (
 // startBatching returns two sites that fetch in batches.
 func startBatching(t *testing.T) (m *gossiptest.Mesh, a, b *meshtest.Site) {
 	m, sites := start(t, 2)
-	sites[1].Eventually("format 7", func() (on bool) {
-		sites[1].View(func(r kv.Reader) { on = formats.BetweenSites(r) >= 7 })
+	awaitBatching(sites[1])
+	return m, sites[0], sites[1]
+}
+
+func awaitBatching(s *meshtest.Site) {
+	s.Eventually("format 7", func() (on bool) {
+		s.View(func(r kv.Reader) { on = formats.BetweenSites(r) >= 7 })
 		return on
 	})
-	return m, sites[0], sites[1]
 }
 
 // saveLine saves snapshots of a host, each with a small chunk that no other has.
@@ -263,6 +267,56 @@ func TestAHistoryThatACutInterruptsStillComesInBatches(t *testing.T) {
 		arrives(b, line...)
 		if requests.Load() > 40 {
 			t.Errorf("200 snapshots took %d requests", requests.Load())
+		}
+	})
+}
+
+// missBehindACap has eight hosts each add much and then little while a is cut off. It returns their newest snapshots.
+func missBehindACap(t *testing.T, m *gossiptest.Mesh, a, capped *meshtest.Site, chunks int, others ...*gossiptest.Site) (newest []*meshtest.Snapshot) {
+	meshtest.Ask(capped, api.SetLimit, api.Limit{Site: "a", Peer: capped.Catalog.Site, BitsPerSecond: 1 << 20})
+	capped.Eventually("the cap", func() bool { r := report(t, capped); return len(r.Links) > 0 && r.Links[0].Limit > 0 })
+	m.Cut(a.Site, append(others, capped.Site)...)
+	for host := range uint64(8) {
+		name, file := fmt.Sprint("host", host), noise(100+host, chunks)
+		a.Save(ofHost(name, file))
+		newest = append(newest, a.Save(ofHost(name, manifesttest.File(append(file.Parts, name)...))))
+	}
+	return newest
+}
+
+func TestASmallSnapshotOfTonightPassesABatchThatNeedsMuch(t *testing.T) {
+	for name, chunks := range map[string]int{"each needs little": 24, "each needs much": 64} {
+		virtual.Run(t, name, func(t *testing.T) {
+			m, a, b := startBatching(t)
+			missBehindACap(t, m, a, b, chunks)
+			m.Heal()
+			b.Eventually("the backlog to be under way", func() bool { return received(t, b) > 512<<10 })
+			before := received(t, b)
+			b.AwaitListed(a.Save(ofHost("fresh", noise(1, 4))), 1)
+			if moved := received(t, b) - before; moved > 3<<20 {
+				t.Errorf("%d bytes crossed before a snapshot of %d", moved, 4*chunkSize)
+			}
+		})
+	}
+}
+
+func TestABatchLeavesASlowLinkOnceAnotherSiteHasItAll(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, sites := start(t, 3)
+		a, relay, c := sites[0], sites[1], sites[2]
+		awaitBatching(c)
+		newest := missBehindACap(t, m, a, c, 24, relay.Site)
+		m.Heal()
+		m.Cut(a.Site, relay.Site)
+		relay.Intercept(meshtest.Refuse(settlePath))
+		c.Eventually("the backlog to be under way", func() bool { return received(t, c) > 512<<10 })
+		m.Heal()
+		relay.Intercept(nil)
+		for _, snap := range newest {
+			c.AwaitListed(snap, 1)
+		}
+		if slow := report(t, c).Links[0].ReceivedBytes; slow > 4<<20 {
+			t.Errorf("%d bytes came over the capped link", slow)
 		}
 	})
 }

@@ -5,11 +5,9 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
-
-// A snapshot that lacks over treeBytes of chunks is better fetched alone. One check asks for about chainBytes at most.
-const treeBytes, chainBytes = 8 << 20, 256 << 20
 
 // chainResult is what a check has found of one chain of a batch.
 type chainResult struct {
@@ -27,7 +25,7 @@ func (r *Replicator) settleChains(ctx context.Context, o *settleOrder) (*settleR
 	}
 	result := &settleResult{Chains: make([]chainResult, len(findings))}
 	var cut diffCutter
-	coming, room := lineage{}, int64(chainBytes)
+	coming, room := lineage{}, o.Room
 	for i, f := range findings {
 		lacking := f.Lacking
 		if end := slices.IndexFunc(lacking, goesAlone); end >= 0 {
@@ -39,8 +37,9 @@ func (r *Replicator) settleChains(ctx context.Context, o *settleOrder) (*settleR
 		for later := heirs(f.Lacking); len(lacking) > 0 && room > 0; lacking = lacking[1:] {
 			for _, item := range coming.add(lacking[0].Missing) {
 				item.Like = slices.Concat(item.Like, later[item.Name])
-				result.Wants, room = append(result.Wants, cut.add(item, false)...), room-int64(item.Size)
+				result.Wants = append(result.Wants, cut.add(item, false)...)
 			}
+			room -= int64(expectedOf(lacking[0].Missing))
 		}
 	}
 	result.Wants = append(result.Wants, cut.end()...)
@@ -50,14 +49,23 @@ func (r *Replicator) settleChains(ctx context.Context, o *settleOrder) (*settleR
 	return result, nil
 }
 
+// expectedOf guesses what items take on the wire.
+func expectedOf(items []manifest.Item) (size int) {
+	var cut diffCutter
+	for _, item := range items {
+		size += cut.expected(item)
+	}
+	return size
+}
+
 // goesAlone reports whether a snapshot would gain by a transfer of its own,
 // which takes its place by its size, and can have compressed files opened.
 func goesAlone(tree gate.Difference) bool {
-	var all, compressed uint64
+	var compressed uint64
 	for _, item := range tree.Missing {
-		if all += item.Size; !item.Node && len(item.File.Old) > 0 && archive.LooksCompressed(item.File.Name) {
+		if !item.Node && len(item.File.Old) > 0 && archive.LooksCompressed(item.File.Name) {
 			compressed += item.Size
 		}
 	}
-	return all > treeBytes || compressed >= leastLater
+	return expectedOf(tree.Missing) > segmentSize || compressed >= leastLater
 }

@@ -19,8 +19,8 @@ const (
 	// A batch has at least leastBatch snapshots, unless the backlog would fill one. Otherwise a backlog that comes in
 	// a trickle would all go alone. A gap of history joins a batch whole, if it has at most longestGap.
 	leastBatch, longestGap = 4, 128
-	// Together they have added about what the links carry in batchTime, but between smallNeed and batchCost bytes.
-	batchTime, batchCost = 2 * time.Second, 16 << 20
+	// Its Room is what its holders' links carry in batchTime, but between smallNeed and mostRoom bytes.
+	batchTime, mostRoom = 2 * time.Second, 16 << 20
 	// batchFailures ends a segment of a batch. One snapshot may be to blame, and the others must not wait for it.
 	batchFailures = 2
 	// A snapshot that a batch has failed joins no other for firstBar, which doubles each time. A link may have been to blame.
@@ -34,6 +34,8 @@ type Batch struct {
 	// Runs have snapshots of one job, which are neighbours in it, the oldest first.
 	Runs    [][]*Transfer
 	Holders []string
+	// Room is about the most bytes that one of its checks should ask for. Their own costs fit, but they may lack their parents' too.
+	Room int64
 
 	class class
 	// starters are those that were active. Each of the others is in the gap of one.
@@ -102,7 +104,6 @@ func (s *Scheduler) NextBatch(now time.Time) *Batch {
 // gather takes the first that wait in a lane, and as many others as fit.
 func (s *Scheduler) gather(now time.Time, lane *batchLane) *Batch {
 	b, holders := &Batch{class: lane.next.class}, linkSet(0)
-	room := min(max(int64(s.Capacity()*batchTime.Seconds()), smallNeed), batchCost)
 	full := false
 	lane.next.starters = slices.DeleteFunc(lane.next.starters, func(t *Transfer) bool {
 		if t.batch != &lane.next || full {
@@ -110,17 +111,18 @@ func (s *Scheduler) gather(now time.Time, lane *batchLane) *Batch {
 		}
 		gap := t.gap()
 		shared, cost := s.sharedHolders(now, gap)
+		room := min(max(int64(s.capacityOf(shared)*batchTime.Seconds()), smallNeed), mostRoom)
 		switch {
 		case shared == 0 || cost > room:
 			s.goAlone(t)
 			return true
-		case shared&holders != holders:
+		case b.count > 0 && shared != holders:
 			return false
 		case b.count+len(gap) > BatchSize || b.cost+cost > room:
 			full = true
 			return false
 		case b.count == 0:
-			holders = shared
+			holders, b.Room = shared, room
 		}
 		t.batch, b.starters, b.count, b.cost = b, append(b.starters, t), b.count+len(gap), b.cost+cost
 		b.addRuns(gap)
@@ -167,7 +169,10 @@ func (s *Scheduler) BatchErrand(b *Batch, wants []Want, p *Plan) (t *Transfer, d
 	first := b.Runs[0][0]
 	t = s.newErrand(first.ID, b.Holders)
 	t.Backup, t.MadeAt, t.Batch = first.Backup, first.MadeAt, b
-	t.class, t.need, t.missed, t.entered = b.class, b.cost/int64(b.count), true, true
+	t.class, t.missed, t.entered = b.class, true, true
+	for _, w := range wants { // It takes its place in the order as one snapshot that needs all that.
+		t.need += int64(w.Size)
+	}
 	if p != nil {
 		s.askPlan(t, *p)
 	}

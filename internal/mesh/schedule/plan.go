@@ -71,6 +71,9 @@ func (s *Scheduler) Planned(now time.Time, seg *Segment, moved int, overhead tim
 			return
 		}
 	}
+	if t.Batch != nil {
+		s.reclass(t, t.class, t.need+need)
+	}
 	t.described += page.Data
 	for _, w := range page.Wants {
 		s.add(t, w, s.budgetOf(t)).sender = seg.flight.link.Site
