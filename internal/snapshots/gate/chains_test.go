@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
@@ -130,6 +132,31 @@ func TestTheHostOfAChainUsesThePacksOfAllItsTrees(t *testing.T) {
 		_, chain := unlisted(t, s, "h")
 		if proof := checkChains(t, s, chain)[0].Proof; !slices.Equal(proof.Packs, []packtable.Number{1, 2, 3, 4}) {
 			t.Errorf("the proof names the packs %v", proof.Packs)
+		}
+	})
+}
+
+func TestAListingDoesNotWaitBehindThoseOfChains(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := start(t)
+		ids, chain := unlisted(t, s, "h")
+		fresh, its := unlisted(t, s, "fresh")
+		proof := s.Prove(&meshtest.Snapshot{Root: its.Trees[0]}, record.ID{})
+		free := s.Lead().Gate.OccupyChainTurns()
+		var chains sync.WaitGroup
+		proven := gate.ProvenChain{IDs: ids, Proof: checkChains(t, s, chain)[0].Proof}
+		for range 5 { // Some will find theirs taken by another.
+			chains.Go(func() { meshtest.Must(t, s.Lead().Gate.ListChains(t.Context(), proven)) })
+		}
+		time.Sleep(time.Second)
+		meshtest.Must(t, s.Lead().Gate.List(t.Context(), fresh[0], proof))
+		if !listedOf(s, fresh)[0] || listedOf(s, ids)[0] {
+			t.Errorf("listed are %v and %v", listedOf(s, fresh), listedOf(s, ids))
+		}
+		free()
+		chains.Wait()
+		if slices.Contains(listedOf(s, ids), false) {
+			t.Errorf("listed are %v", listedOf(s, ids))
 		}
 	})
 }

@@ -49,13 +49,14 @@ type Repairer interface {
 
 // Gate checks and lists snapshots on one node.
 type Gate struct {
-	group    *consensus.Group
-	store    *store.Chunks
-	rules    Rules
-	listings listings
-	shown    atomic.Pointer[shown]
-	counted  func(context.Context) catalog.Counted
-	repair   Repairer
+	group *consensus.Group
+	store *store.Chunks
+	rules Rules
+	// chainListings are a backlog's. They have entries of their own, so that no other listing waits behind them.
+	listings, chainListings listings
+	shown                   atomic.Pointer[shown]
+	counted                 func(context.Context) catalog.Counted
+	repair                  Repairer
 	// wholeChecks bounds the memory of leaveDataFolders.
 	wholeChecks *semaphore.Weighted
 	// begun has the backups for which Run has yet to look ahead.
@@ -72,7 +73,7 @@ func New(group *consensus.Group, chunks *store.Chunks, rules Rules,
 	return &Gate{
 		group: group, store: chunks, rules: rules, counted: counted, repair: repair,
 		wholeChecks: semaphore.NewWeighted(4), inspectedAtOnce: inspectedAtOnce, listings: listings{turn: make(chan struct{}, 1)},
-		begun: make(chan begunOn, mostAhead),
+		chainListings: listings{turn: make(chan struct{}, chainTurns)}, begun: make(chan begunOn, mostAhead),
 	}
 }
 

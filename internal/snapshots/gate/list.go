@@ -19,6 +19,9 @@ import (
 // maxListings bounds the snapshots in one entry of the log, unless they are of one listing.
 const maxListings = 256
 
+// chainTurns is how many entries of chains a node may have under way. Most of an entry's time is its wait for the other nodes.
+const chainTurns = 3
+
 type listing struct {
 	ID    record.ID
 	Proof Claim
@@ -37,7 +40,7 @@ type proven struct {
 // committed. They share the next entry, and one signed record to the other
 // sites. Their callers wait, which bounds it.
 type listings struct {
-	// turn holds a token while a caller proposes.
+	// turn holds a token for each caller that proposes.
 	turn chan struct{}
 
 	mu      sync.Mutex
@@ -53,7 +56,7 @@ type waiter struct {
 
 // List lists a snapshot that the catalog already knows, and whose tree is the proven one.
 func (g *Gate) List(ctx context.Context, id record.ID, proof *Proof) error {
-	return g.ListChains(ctx, ProvenChain{[]record.ID{id}, proof})
+	return g.list(ctx, &g.listings, ProvenChain{[]record.ID{id}, proof})
 }
 
 // ProvenChain is snapshots of one host, in the order of their proof's trees.
@@ -65,6 +68,10 @@ type ProvenChain struct {
 // ListChains is List for many snapshots. It lists those that it can, and returns one of the refusals.
 // A chain may have several snapshots only once format 7 is on.
 func (g *Gate) ListChains(ctx context.Context, chains ...ProvenChain) error {
+	return g.list(ctx, &g.chainListings, chains...)
+}
+
+func (g *Gate) list(ctx context.Context, q *listings, chains ...ProvenChain) error {
 	for _, c := range chains {
 		if err := g.group.Wait(ctx, c.Proof.At); err != nil {
 			return err
@@ -81,7 +88,7 @@ func (g *Gate) ListChains(ctx context.Context, chains ...ProvenChain) error {
 			if err != nil {
 				return err
 			}
-			return g.present(ctx, host, c.Proof, func(use *packtable.Use) error { return g.enqueue(ctx, l, c.Proof, use) })
+			return g.present(ctx, host, c.Proof, func(use *packtable.Use) error { return g.enqueue(ctx, q, l, c.Proof, use) })
 		})
 	}
 	return listings.Wait()
@@ -118,17 +125,19 @@ func errUnknown(id record.ID) error {
 }
 
 // enqueue returns the log's answer to one listing.
-func (g *Gate) enqueue(ctx context.Context, l listing, proof *Proof, use *packtable.Use) error {
-	w, q := &waiter{l, proof, use, make(chan error, 1)}, &g.listings
+func (g *Gate) enqueue(ctx context.Context, q *listings, l listing, proof *Proof, use *packtable.Use) error {
+	w := &waiter{l, proof, use, make(chan error, 1)}
 	q.mu.Lock()
 	q.waiting = append(q.waiting, w)
 	q.mu.Unlock()
-	for len(w.done) == 0 && ctx.Err() == nil {
+	for turn := q.turn; len(w.done) == 0 && ctx.Err() == nil; {
 		select {
 		case err := <-w.done:
 			return err
-		case q.turn <- struct{}{}:
-			g.listWaiting(ctx)
+		case turn <- struct{}{}:
+			if !g.listWaiting(ctx, q) { // Another caller is proposing this one.
+				turn = nil
+			}
 			<-q.turn
 		case <-ctx.Done():
 		}
@@ -143,8 +152,7 @@ func (g *Gate) enqueue(ctx context.Context, l listing, proof *Proof, use *packta
 }
 
 // listWaiting proposes the oldest listings. If ctx ends first, all of them fail as Unavailable.
-func (g *Gate) listWaiting(ctx context.Context) {
-	q := &g.listings
+func (g *Gate) listWaiting(ctx context.Context, q *listings) (anyWaited bool) {
 	q.mu.Lock()
 	var taken []*waiter
 	for snapshots := 0; len(taken) < len(q.waiting); taken = append(taken, q.waiting[len(taken)]) {
@@ -155,7 +163,7 @@ func (g *Gate) listWaiting(ctx context.Context) {
 	q.waiting = slices.Delete(q.waiting, 0, len(taken))
 	q.mu.Unlock()
 	if len(taken) == 0 {
-		return
+		return false
 	}
 	v, err := g.store.Health.Witnesses(ctx, func(v *roster.View) bool {
 		return !slices.ContainsFunc(taken, func(w *waiter) bool { return !g.keepsSpares(v, w.proof) })
@@ -184,6 +192,7 @@ func (g *Gate) listWaiting(ctx context.Context) {
 			w.done <- (*refusals)[i]
 		}
 	}
+	return true
 }
 
 // list judges each listing by itself, and returns why it refused those that it did.
