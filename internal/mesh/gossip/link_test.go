@@ -74,3 +74,27 @@ func TestALinkYieldsABacklogThatAnotherSiteSendsSooner(t *testing.T) {
 		t.Errorf("it tried again with %d requests, and went on with %d", tried, resumed)
 	}
 }
+
+func TestALinkDoesNotRepeatARedundantPullAtOnce(t *testing.T) {
+	for _, redundant := range []bool{false, true} {
+		state, link, now := longLog(t, 0), NewLink("a"), time.Unix(1e9, 0)
+		// The peer has all of this site's records, and a log of which none comes.
+		has := ledger.Vector(state)
+		has[7] = 100
+		pulls := 0
+		for began := now; now.Sub(began) < 10*time.Second; now = now.Add(100 * time.Millisecond) {
+			x, _ := link.Next(state, now)
+			if x == nil {
+				continue
+			}
+			reply := &Reply{Progress: ledger.Progress{At: ledger.Cursor{Log: 8}, Have: has}, Taken: true}
+			if x.Request.Pull != nil {
+				pulls, reply.Pulled, reply.Redundant = pulls+1, &ledger.Batch{}, redundant
+			}
+			link.Done(state, now, x, reply)
+		}
+		if redundant && (pulls < 2 || pulls > 4) || !redundant && pulls < 50 {
+			t.Errorf("it pulled %d times in ten seconds; were they redundant? %t", pulls, redundant)
+		}
+	}
+}
