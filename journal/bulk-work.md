@@ -21,7 +21,7 @@ Bulk work waits outside the log, at the node that proposes it. Nothing is stored
 
 It carries batches of over 8 KB of records, condemnations, pardons, verdicts on packs, drops, swept garbage, bad shards, a policy's expiries, and releases.
 
-A site that is rebuilt after a loss takes each batch of records whole, since [small parts starved its replay](core-recording.md#with-profiles-of-every-node) on busy processors. What that costs its commits was not measured.
+A site that is far behind, or rebuilt after a loss, takes [larger parts](reading-a-backlog.md), since [small parts starved its replay](core-recording.md#with-profiles-of-every-node) on busy processors.
 
 ## Options
 

@@ -17,7 +17,7 @@ import (
 //   - Its entries are sized to take the applier about partCost each. Where the log is slower than that, an entry may
 //     take as long as the applier idled while the last was on its way, and a quarter of what other entries took meanwhile.
 //   - A node has one of them under way at a time.
-//   - After any costly entry, whoever proposed it, bulk work leaves the applier alone for half as long as that took.
+//   - After any costly entry, whoever proposed it, bulk work leaves the applier alone for half as long as that took, unless it is Urgent.
 //   - It also waits while the applier of any current node is behind, so the slowest node sets the pace.
 //   - It never waits over longestRest for those two, so a busy site slows it but can't stop it.
 const (
