@@ -68,8 +68,7 @@ func (s *Scheduler) leftToBatch(t *Transfer) bool {
 }
 
 func (t *Transfer) mayJoin() bool {
-	_, ofBucket := record.BucketOf(t.Dataset.Name)
-	return !ofBucket && t.Cost < smallNeed && (t.sides == nil || len(t.sides[0])+len(t.sides[1]) < longestGap)
+	return !t.Cumulative && t.Cost < smallNeed && (t.sides == nil || len(t.sides[0])+len(t.sides[1]) < longestGap)
 }
 
 // gap returns the transfer amid the history that waits for it.
