@@ -75,8 +75,8 @@ func (s *Store) refuseFor(ctx context.Context, loss journal.Loss) error {
 	return errLostObjects
 }
 
-// waitsForDeletes reports whether lost objects keep a bucket's journal from being sealed.
-func (s *Store) waitsForDeletes(id bucket.ID) (waits bool) {
+// WaitsForDeletes reports whether lost objects keep a bucket's journal from being sealed.
+func (s *Store) WaitsForDeletes(id bucket.ID) (waits bool) {
 	s.Group.Look(func(r kv.Reader) {
 		waits = len(s.Journal.LossOf(r, id).Versions) > 0 && !new(journal.Load(r, id)).IsSealed()
 	})

@@ -60,7 +60,7 @@ func (s *Store) replace(ctx context.Context, id bucket.ID, choose Chooser, overL
 		return err
 	}
 	defer endSealing()
-	if !overLoss && s.waitsForDeletes(id) { // A try would only hold those back.
+	if !overLoss && s.WaitsForDeletes(id) { // A try would only hold those back.
 		return errLostObjects
 	}
 	for hold := s.firstHold; ; {

@@ -202,3 +202,37 @@ func TestARevertTakesBackTheWritesThatWaitBehindALostObject(t *testing.T) {
 		s.isWhole()
 	})
 }
+
+func TestASiteWhoseWritesWaitBehindALostObjectRevertsAfterAnother(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, m := start(t, 2, bucket.Settings{})
+		b, doomed := a.other(1), noise(1, 3000)
+		a.awaitFormat()
+		a.put("good", []byte("good"))
+		point := a.keep()
+		release := a.holdSeals() // So its pack has no nodes of the tree.
+		v := a.put("doomed", doomed)
+		time.Sleep(20 * time.Second)
+		release()
+		b.await(v.Key, string(doomed))
+		m.Cut(m.Sites[0], m.Sites[1])
+		a.lose(doomed)
+		b.lose(doomed)
+		a.put("good", []byte("spoilt"))
+		m.Heal()
+		time.Sleep(time.Minute)
+		a.awaitLost(v)
+
+		if done, err := b.revert(point); err != nil || !slices.Equal(done.Unheard, []string{a.Catalog.Site}) {
+			t.Fatalf("the first revert gives %+v, %v", done, err)
+		}
+		b.put("meanwhile", nil)
+		if done, err := a.revert(point); err != nil || len(done.Unheard) > 0 {
+			t.Fatalf("the second gives %+v, %v", done, err)
+		}
+		for _, s := range []site{a, b} {
+			s.Eventually("the bucket to have one object", func() bool { return s.head().State.Totals.Objects == 1 })
+			s.await("good", "good")
+		}
+	})
+}

@@ -134,7 +134,8 @@ versions, and gets new ones and delete markers. Its settings and clashes stay as
 				return err
 			}
 			for _, site := range done.Unheard {
-				a.messages.Printf("site %s did not answer; writes that only it has are not reverted, so check the bucket once it is back", site)
+				a.messages.Printf("site %s did not answer, or has writes that wait behind a lost object; "+
+					"writes that only it has are not reverted, so check the bucket there when you can", site)
 			}
 			return a.result(done, "Bucket %s of host %s shows restore point %s. That changed %s.",
 				done.Bucket.Name, done.Bucket.Host, done.ID.Short(), text.Count(done.Changed, "key"))

@@ -9,6 +9,8 @@
 **Fix.** If that seal fails, the revert starts from the state that the seal would have had, and one entry of the log replaces the tree and the journal. The waiting writes are then among the removed versions, so the next restore point has them.
 A bucket with versions keeps the lost one through a revert, so that version must still be deleted.
 
-**Test.** `TestARevertTakesBackTheWritesThatWaitBehindALostObject`.
+A tester then reverted at another site first. The site with the waiting writes refused for ever, since it had to take in that site's writes first, and could not. It now reverts what it has, takes in the others' writes, and reverts again.
 
-**Cost.** It needs format 7.
+**Test.** `TestARevertTakesBackTheWritesThatWaitBehindALostObject` and `TestASiteWhoseWritesWaitBehindALostObjectRevertsAfterAnother`.
+
+**Cost.** It needs format 7. If the other sites' writes do not come in time, the command exits 1 with this site's reverted, and says so. Two reverts that were made apart are a clash.

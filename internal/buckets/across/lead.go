@@ -40,12 +40,12 @@ type agenda struct {
 
 func (s *Service) lead(ctx context.Context) {
 	a := &agenda{due: map[bucket.ID]time.Time{}, retry: map[bucket.ID]time.Duration{}, running: map[bucket.ID]bool{}}
-	t := &tender{Service: s}
+	t := &tender{Service: s, agenda: a}
 	s.tender.Store(t)
 	defer s.tender.CompareAndSwap(t, nil)
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { t.tellOfStalls(ctx, a) })
+	running.Go(func() { t.tellOfStalls(ctx) })
 	ended := make(chan struct{}, 1)
 	for wait.Sleep(ctx, pause) {
 		changed := s.Group.Changed()
@@ -106,6 +106,14 @@ func (a *agenda) take(now time.Time) (ready []bucket.ID, idle time.Duration) {
 		}
 	}
 	return ready, idle
+}
+
+// retryNow ends a bucket's wait after its failures.
+func (a *agenda) retryNow(id bucket.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.retry, id)
+	a.due[id] = time.Time{}
 }
 
 // unfinished returns the buckets that are being tended, or that wait for a worker or another try.

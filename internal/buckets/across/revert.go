@@ -42,22 +42,38 @@ func (s *Service) revert(ctx context.Context, req *api.RevertBucketRequest) (*ap
 	name, _ := record.BucketOf(point.Snapshot.Dataset)
 	done := &api.RevertedBucket{ID: point.ID, Bucket: api.NamedBucket{Host: point.Snapshot.Host, Name: name}}
 	id := bucket.ID{Owner: done.Bucket.Host, Name: name}
-	if done.Unheard, err = s.awaitAllWrites(ctx, id); err != nil {
+	blocked := s.Buckets.WaitsForDeletes(id)
+	if blocked { // The site can take in the others' writes only once it is rid of its lost objects.
+		if err := s.revertHere(ctx, id, to, done); err != nil {
+			return nil, err
+		}
+	}
+	if done.Unheard, err = s.awaitAllWrites(ctx, id); err != nil && blocked {
+		return nil, rpc.Errorf(rpc.Conflict, "only the writes that this site had are reverted, since %v", err)
+	} else if err != nil {
 		return nil, err
 	}
+	return done, s.revertHere(ctx, id, to, done)
+}
+
+// revertHere reverts the writes that this site has, and adds the keys that it changes to done.
+func (s *Service) revertHere(ctx context.Context, id bucket.ID, to tree.State, done *api.RevertedBucket) error {
 	origin, release := s.Group.OriginOf(ctx)
 	defer release()
 	changed, err := consensus.CallLeader(ctx, s.Group, s.Buckets.Client, revertAtLeader, &reversion{id, to, origin})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	done.Changed = *changed
+	done.Changed += *changed
 	_, err = s.makePoint(ctx, &done.Bucket) // The gate confirms the new state, as it does a client's writes.
-	return done, err
+	return err
 }
 
 func (s *Service) revertAtLeader(ctx context.Context, req *reversion) (changed *uint64, _ error) {
 	changed = new(uint64)
+	if t := s.tender.Load(); t != nil { // The revert may end what has made merges fail.
+		defer t.agenda.retryNow(req.Bucket)
+	}
 	return changed, s.Buckets.Rewrite(ctx, req.Bucket, func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
 		if head.IsZero() {
 			return buckets.Next{}, rpc.Errorf(rpc.NotFound, "site %s does not have bucket %s yet", s.Catalog.Site, req.Bucket.Name)

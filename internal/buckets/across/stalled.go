@@ -52,10 +52,10 @@ func stallOf(r kv.Reader, c *catalog.Catalog, id bucket.ID) *stall {
 }
 
 // tellOfStalls keeps the stalledTopic true for this site, until ctx ends. It is apart from the buckets' chores, which may hang.
-func (t *tender) tellOfStalls(ctx context.Context, a *agenda) {
+func (t *tender) tellOfStalls(ctx context.Context) {
 	var waiting map[bucket.ID]*stall
 	for wait.Sleep(ctx, stallEvery) {
-		ids := a.unfinished()
+		ids := t.agenda.unfinished()
 		for id, rested := range t.rested.Range {
 			if time.Now().Before(rested.(time.Time)) {
 				ids[id.(bucket.ID)] = true

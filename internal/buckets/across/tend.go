@@ -31,6 +31,7 @@ const clashRest, longestClashRest = 100 * time.Millisecond, 5 * time.Minute
 // tender does one term's work on buckets.
 type tender struct {
 	*Service
+	agenda *agenda
 	// emptied has, for each bucket, the ID of the restore point for which its hidden folder was last emptied.
 	emptied sync.Map
 	// rested has the time from which each may take in another seal.
