@@ -86,15 +86,14 @@ func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Chang
 		o.Content = o.file.Content
 		orders[i] = o
 	}
-	if err := s.checkElsewhere(ctx, id, a.delay, orders); err != nil {
-		return nil, err
-	}
-	if a.position.waits {
-		if err := s.callTurn(ctx, id, a.position, turnRequest{}); err != nil {
+	at := a.position
+	at.Elsewhere = s.changedElsewhere(ctx, id, a.delay, orders)
+	if at.waits {
+		if err := s.callTurn(ctx, id, at, turnRequest{}); err != nil {
 			return nil, content.Explain(err)
 		}
 	}
-	results, err := s.submit(ctx, id, a.position, orders)
+	results, err := s.submit(ctx, id, at, orders)
 	a.decided.Store(err == nil)
 	return results, err
 }

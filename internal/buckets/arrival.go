@@ -53,6 +53,8 @@ type position struct {
 	InBody       bool          `cbor:",omitzero"`
 	// Before has writes that the bucket had before the client may have left. It is nil if the call's node does not know those.
 	Before *journal.Seen `cbor:",omitzero"`
+	// Elsewhere says that a client of another site has changed one of the call's keys since its own may have left.
+	Elsewhere bool `cbor:",omitzero"`
 
 	// waits says that the turn had yet to begin.
 	waits bool

@@ -52,11 +52,10 @@ func (s *Store) serveChangedAtLeader(_ context.Context, req *someKeys) (*lastCha
 	return &lastChange{Remembers: last.changed > 0, Ago: t.age() - last.at}, nil
 }
 
-// checkElsewhere returns errHeldUp if a client of another site has changed what some orders change, since their own may have left.
-// A write whose body was held up needs no such check, since it ranks by the start of that pause.
-func (s *Store) checkElsewhere(ctx context.Context, id bucket.ID, delay bucket.Delay, orders []order) error {
-	if delay.Left.IsZero() || delay.InBody {
-		return nil
+// changedElsewhere reports whether a client of another site has changed what some orders change, since their own may have left.
+func (s *Store) changedElsewhere(ctx context.Context, id bucket.ID, delay bucket.Delay, orders []order) bool {
+	if delay.Left.IsZero() {
+		return false
 	}
 	req := &someKeys{Bucket: id}
 	for i := range orders {
@@ -69,8 +68,8 @@ func (s *Store) checkElsewhere(ctx context.Context, id bucket.ID, delay bucket.D
 	asked := func(site string) bool { return len(req.Keys) > 0 && slices.Contains(keepers, site) }
 	for _, last := range gossip.Poll(ctx, s.panel, asked, askChanged, req) {
 		if last.Remembers && last.Ago < time.Since(delay.Left) {
-			return errHeldUp
+			return true
 		}
 	}
-	return nil
+	return false
 }

@@ -23,10 +23,10 @@ func (r *referee) judgeDelay(o *order, at position, t target, info bucket.Info) 
 	}
 	left := at.After - at.Doubt
 	if at.Term != r.term.id || left < 0 {
-		return false, r.judgeBeforeTerm(o, at.Before, t)
+		return false, r.judgeBeforeTerm(o, at, t)
 	}
 	changed, err := r.changedAfter(o, t, left)
-	if err != nil || !changed {
+	if err != nil || !changed && !at.Elsewhere {
 		return false, err
 	}
 	last, _ := r.term.marks.of(t.object())
@@ -39,12 +39,12 @@ func (r *referee) judgeDelay(o *order, at position, t target, info bucket.Info) 
 	return false, errHeldUp
 }
 
-// judgeBeforeTerm judges an order whose client may have left under another leader, when the bucket had some writes. Those may be nil.
-func (r *referee) judgeBeforeTerm(o *order, had *journal.Seen, t target) error {
-	if had == nil {
+// judgeBeforeTerm judges an order whose client may have left under another leader.
+func (r *referee) judgeBeforeTerm(o *order, at position, t target) error {
+	if at.Before == nil || at.Elsewhere {
 		return errHeldUp
 	}
-	if _, err := r.judgeArrival(o, position{Seen: *had}, t, bucket.Info{}); !errors.Is(err, errOvertaken) {
+	if _, err := r.judgeArrival(o, position{Seen: *at.Before}, t, bucket.Info{}); !errors.Is(err, errOvertaken) {
 		return err
 	}
 	return errHeldUp

@@ -229,11 +229,13 @@ func TestAWriteThatWasHeldUpUndoesNoLaterOneThatIsStillOnItsWay(t *testing.T) {
 		before, meanwhile bucket.Change
 		answer            error
 		want              string
+		inBody            bool
 	}{
-		"a put":                {nil, putOf("k", "later"), s3err.Rebuilding, "later"},
-		"a delete":             {nil, bucket.Delete{Key: "k"}, s3err.Rebuilding, ""},
-		"another key":          {nil, putOf("l", "later"), nil, "late"},
-		"a put before it left": {putOf("k", "earlier"), putOf("l", "later"), nil, "late"},
+		"a put":                    {nil, putOf("k", "later"), s3err.Rebuilding, "later", false},
+		"a delete":                 {nil, bucket.Delete{Key: "k"}, s3err.Rebuilding, "", false},
+		"a delete, against a body": {nil, bucket.Delete{Key: "k"}, s3err.Rebuilding, "", true},
+		"another key":              {nil, putOf("l", "later"), nil, "late", false},
+		"a put before it left":     {putOf("k", "earlier"), putOf("l", "later"), nil, "late", false},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			a, _ := start(t, 2, bucket.Settings{})
@@ -250,7 +252,7 @@ func TestAWriteThatWasHeldUpUndoesNoLaterOneThatIsStillOnItsWay(t *testing.T) {
 			time.Sleep(time.Second)
 			b.apply(c.meanwhile)
 			time.Sleep(time.Second)
-			err := a.arriveAfter(bucket.Delay{Left: left}, putOf("k", "late"))
+			err := a.arriveAfter(bucket.Delay{Left: left, InBody: c.inBody}, putOf("k", "late"))
 			a.put("end", []byte("end"))
 			release()
 			b.await("end", "end")
@@ -260,4 +262,24 @@ func TestAWriteThatWasHeldUpUndoesNoLaterOneThatIsStillOnItsWay(t *testing.T) {
 			a.must(a.arriveAfter(bucket.Delay{}, putOf("k", "late"))) // A living client sends it again.
 		})
 	}
+}
+
+func TestAClientThatPausesInEachBodyGetsThroughToAKeyThatIsBusyElsewhere(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, _ := start(t, 2, bucket.Settings{})
+		b := a.other(1)
+		a.awaitFormat()
+		b.Eventually("the bucket", func() bool { return b.head().Exists })
+		time.Sleep(10 * time.Second)
+		defer b.holdSeals()()
+		for _, answer := range []error{s3err.Rebuilding, nil} {
+			time.Sleep(time.Second)
+			delay := bucket.Delay{Left: time.Now(), InBody: true}
+			time.Sleep(time.Second)
+			b.apply(putOf("k", "other"))
+			if err := a.arriveAfter(delay, putOf("k", "slow")); !errors.Is(err, answer) {
+				t.Errorf("a try got %v, and not %v", err, answer)
+			}
+		}
+	})
 }

@@ -321,3 +321,38 @@ func TestASiteThatIsBehindLearnsNewKeysThoughSealsPileUp(t *testing.T) {
 		}
 	})
 }
+
+func TestASiteThatIsFullAgainStoresListsOfKeysAgain(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, _ := startTwo(t)
+		leave := func(room uint64) {
+			b.AddDisks(room)
+			time.Sleep(10 * time.Second)
+		}
+		storesList := func(key string, data []byte) bool {
+			a.put(key, data)
+			time.Sleep(5 * time.Second)
+			found, err := b.Lead().Store.Locator.Have(t.Context(), []chunk.Name{a.head().State.Root}, b.Lead().Group.Applied())
+			a.must(err)
+			return found[0].State != store.Absent
+		}
+		const little = meshtest.FullDisk + 1<<20
+		time.Sleep(10 * time.Second) // The nodes read their folders.
+		leave(meshtest.RoomyDisk)
+		a.put("bulk", noise(200, 6<<20)) // The site keeps a quarter of what it has used and has left.
+		time.Sleep(10 * time.Second)
+		leave(little)
+		for i := 0; storesList(time.Duration(i).String(), nil); i++ {
+			if i == 20 {
+				t.Fatal("the lists have no bound")
+			}
+		}
+		leave(meshtest.RoomyDisk)
+		a.put("between", nil)
+		b.await("between", "")
+		leave(little)
+		if !storesList("large", noise(201, 1<<20)) {
+			t.Error("the site has no list of the last keys")
+		}
+	})
+}

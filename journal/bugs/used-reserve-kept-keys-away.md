@@ -8,6 +8,6 @@
 
 **Fix.** The leader counts what the lists have taken since the site became full, and lets them have a sixteenth of what is left. The first lists, which name the last objects that had room, therefore always fit while the site has any room.
 
-**Test.** `TestAnObjectOutlivesItsSiteThoughHostsHaveUsedTheOthersLastRoom`. `TestListsOfKeysTakeLittleOfAFullSitesRoom` is unchanged.
+**Test.** `TestAnObjectOutlivesItsSiteThoughHostsHaveUsedTheOthersLastRoom` and `TestASiteThatIsFullAgainStoresListsOfKeysAgain`. `TestListsOfKeysTakeLittleOfAFullSitesRoom` is unchanged.
 
 **Cost.** A new leader counts from zero, so each election at a full site can cost its hosts another sixteenth of what they have left.
