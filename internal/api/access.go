@@ -147,6 +147,8 @@ type RevokeRequest struct {
 	Enrolled bool `json:",omitempty"`
 	// Only keeps all that the holder has issued.
 	Only bool `json:",omitempty"`
+	// Notice, if the request revokes its node, is kept for the hosts.
+	Notice *trust.Notice `json:"-" cbor:",omitzero"`
 }
 
 // RevokeResponse lists what is now revoked.
@@ -154,6 +156,8 @@ type RevokeResponse struct {
 	Revoked []Credential
 	// Kept counts the valid credentials that they have issued and that stay so.
 	Kept int
+	// Noticed says that the request's Notice is kept.
+	Noticed bool `cbor:",omitzero"`
 }
 
 // CredentialsRequest asks for a page of credentials, by role and name.

@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/timetable"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // Poll is an agent's only call. It says how the host is, and the node answers once it has news, or after a while.
@@ -43,6 +44,8 @@ type PollRequest struct {
 	Jobs []AgentJob
 	// Asks are those that it has taken lately.
 	Asks []record.Key `cbor:",omitzero"`
+	// Shunned is as in a BeginRequest.
+	Shunned []trust.Fingerprint `cbor:",omitzero"`
 	// Runs are running, or were asked for and have ended lately.
 	Runs []AgentRun `cbor:",omitzero"`
 }
@@ -80,6 +83,8 @@ type PollResponse struct {
 	// Places has the host's turn in each job.
 	Places map[string]timetable.Place `cbor:",omitzero"`
 	Asks   []Ask                      `cbor:",omitzero"`
+	// Notices is as in a BeginResponse.
+	Notices []trust.Notice `cbor:",omitzero"`
 	// Hold is what an idle agent is to ask for next.
 	Hold time.Duration `cbor:",omitzero"`
 	// Nodes are the addresses of the site's live nodes, and Sites the members of the mesh. Only a poll without Hold gets them.

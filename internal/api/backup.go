@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // Limits of one call.
@@ -91,6 +92,8 @@ type BeginRequest struct {
 	// FenceRules and FenceNames are as in a FenceRequest.
 	FenceRules record.Vector `cbor:"FenceRules?,omitzero"`
 	FenceNames []string      `cbor:"FenceNames?,omitzero"`
+	// Shunned are the nodes that the host knows to be revoked.
+	Shunned []trust.Fingerprint `cbor:",omitzero"`
 }
 
 // BeginResponse tells a host what to build on and where to send.
@@ -124,6 +127,8 @@ type BeginResponse struct {
 	Stamps record.KnownStamps `cbor:",omitzero"`
 	// Fence is as in a FenceResponse.
 	Fence *Fence `cbor:",omitzero"`
+	// Notices are those of the revoked nodes that the request's Shunned lacks.
+	Notices []trust.Notice `cbor:",omitzero"`
 }
 
 // JobSources is a job with all of its sources, even if its records are too short for them. It has none if the site can't tell them.

@@ -82,6 +82,7 @@ func (a *app) profile() (*config.Profile, error) {
 		return nil, fmt.Errorf("read profile: %w", err)
 	}
 	failover.RecallSites(profile)
+	failover.RecallRevoked(profile)
 	a.loaded = profile
 	return profile, nil
 }

@@ -76,7 +76,7 @@ func (a *app) backup(ctx context.Context, job *backupJob, args []string) (*saved
 	if err != nil {
 		return nil, jobs.WithCause(api.CauseConfig, err)
 	}
-	options.Fence = failover.RecallFence(a.loaded, options.Host)
+	options.Profile, options.Fence = a.loaded, failover.RecallFence(a.loaded, options.Host)
 	options.Recipe, options.Config, options.Patterns = job.recipeOfSuccess(), job.configNote(), job.patternsNote()
 	if flags.central {
 		options.Wildcards = filter.Wildcards(job.Paths)

@@ -184,7 +184,7 @@ that was stolen; one that is merely gone needs only "meshvault node remove".`,
 			if resp.Kept > 0 {
 				a.messages.Printf("Still valid: %s that it issued. To revoke all that it issued, run this with --enrolled.", text.Count(resp.Kept, "credential"))
 			}
-			return printCredentials(a, resp.Revoked)
+			return cmp.Or(printCredentials(a, resp.Revoked), a.giveNotice(cmd.Context(), req, resp.Revoked))
 		},
 	}
 	cmd.Flags().StringVar((*string)(&req.Key), "key", "", "the credential's `key`, as \"credential list\" or \"audit\" shows it")
@@ -192,6 +192,26 @@ that was stolen; one that is merely gone needs only "meshvault node remove".`,
 	cmd.Flags().BoolVar(&req.Only, "only", false, "keep all that the administrator issued")
 	cmd.Flags().BoolVar(&yes, "yes", false, "revoke the hosts that the patterns match")
 	return cmd
+}
+
+// giveNotice repeats a request with this administrator's signed word for each node that it has revoked, which the sites pass on to hosts.
+func (a *app) giveNotice(ctx context.Context, req api.RevokeRequest, revoked []api.Credential) error {
+	for _, c := range revoked {
+		if c.Role != trust.Node && c.Role != "" { // A bare key may be a node's.
+			continue
+		}
+		notice, err := a.loaded.Credentials.SignNotice(c.Key)
+		if err != nil {
+			return err
+		}
+		req.Notice = &notice
+		if resp, err := call(ctx, a, api.Revoke, &req); err != nil {
+			return fmt.Errorf("it is revoked, but hosts will not hear of that until you repeat this command: %w", err)
+		} else if !resp.Noticed && c.Role == trust.Node {
+			a.messages.Printf("warning: hosts will hear that %s is revoked only if you repeat this once all of the site's nodes are upgraded", c.Name)
+		}
+	}
+	return nil
 }
 
 func manyHosts(args []string) bool {

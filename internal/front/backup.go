@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -42,13 +43,15 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	}
 	var seen uint64
 	var fence *api.Fence
+	var notices []trust.Notice
 	f.Group.Look(func(r kv.Reader) {
+		notices = access.Notices(r, req.Shunned)
 		seen, fence = changes.Position(r), f.tellFence(r, req.Host, req.FenceRules, req.FenceNames)
 	})
 	return &api.BeginResponse{
 		Base: f.describeID(begun.Base), Parents: begun.Parents, Began: begun.Began, LastPack: begun.LastPack, TakesRaw: begun.TakesRaw,
 		Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing, Started: begun.Started, OtherJobs: begun.OtherJobs, Seen: seen,
-		Fence: fence, Stamps: begun.Stamps,
+		Fence: fence, Stamps: begun.Stamps, Notices: notices,
 	}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -18,6 +19,7 @@ type Credentials struct {
 	identity Identity
 	chain    []*x509.Certificate
 	key      Key
+	shunned  map[Fingerprint]bool
 }
 
 func newCredentials(root *x509.Certificate, chain []*x509.Certificate, key Key) (*Credentials, error) {
@@ -133,6 +135,8 @@ func (c *Credentials) ClientTLS(site string, accept func(Identity) error) *tls.C
 				return fmt.Errorf("it is %s, not a node", id)
 			case site != "" && id.Site != site:
 				return fmt.Errorf("it is a node of site %s, not of %s", id.Site, site)
+			case slices.Contains(c.Shunned(), id.Issuer):
+				return fmt.Errorf("it is %s, which is revoked", id)
 			case accept != nil:
 				return accept(id)
 			}

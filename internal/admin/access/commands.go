@@ -14,7 +14,10 @@ import (
 
 // Commands returns the changes that the register makes to a site's state.
 func (reg Register) Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{reg.enter(), reg.issue(), reg.renew(), reg.see(), reg.use(), reg.revoke(), reg.revokeAgain(), reg.issueBucketKey()}
+	return []consensus.AnyCommand{
+		reg.enter(), reg.issue(), reg.renew(), reg.see(), reg.use(), reg.revoke(), reg.revokeAgain(), reg.issueBucketKey(),
+		reg.keepNotice(),
+	}
 }
 
 type entering struct {

@@ -134,6 +134,9 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 		incomplete = s.AwaitCatalog(ctx)
 	}
 	resp, err := s.carryOut(ctx, req)
+	if err == nil && req.Notice != nil {
+		err = s.keepNotice(ctx, req.Notice, resp)
+	}
 	if incomplete != nil && (err == nil || rpc.CodeOf(err) == rpc.NotFound) {
 		return nil, rpc.Errorf(rpc.CodeOf(incomplete), "only the credentials that this site knows are revoked: %w", incomplete)
 	}

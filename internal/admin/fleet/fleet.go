@@ -66,6 +66,8 @@ type Service struct {
 	// clocksAhead has how far each other site's clock was ahead of this one's. needsClocks wakes the loop that renews it.
 	clocksAhead atomic.Pointer[map[string]time.Duration]
 	needsClocks chan struct{}
+	// notices are those of all revoked nodes, as of a moment ago.
+	notices atomic.Pointer[[]trust.Notice]
 
 	mu       sync.Mutex
 	book     *jobs.Book
@@ -79,6 +81,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{Config: config, polled: make(chan struct{}, 1), behind: make(chan struct{}, 1), clients: map[string]*rpc.Client{}}
 	s.board.init()
+	s.notices.Store(new([]trust.Notice))
 	s.clocksAhead.Store(new(map[string]time.Duration))
 	s.needsClocks = make(chan struct{}, 1)
 	api.Poll.Handle(s.Mux, s.poll)
@@ -232,6 +235,7 @@ func (s *Service) follow(ctx context.Context) {
 			refusal = rpc.Errorf(rpc.Unavailable, "%s cannot serve: %s", s.Group.Self().Name, why)
 		}
 		s.Group.Look(func(r kv.Reader) {
+			s.notices.Store(new(access.Notices(r, nil)))
 			if s.Catalog.Mesh.LeftBehind(r) {
 				refusal = rpc.Errorf(rpc.Retired, "site %s is retired", s.Catalog.Site)
 			} else if rebuild.IsReplaying(r) {

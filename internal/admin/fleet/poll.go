@@ -97,6 +97,7 @@ func (s *Service) catchUp(ctx context.Context) error {
 // complete adds to an answer what is no reason to end a poll early.
 func (s *Service) complete(ctx context.Context, book *jobs.Book, req *api.PollRequest, resp *api.PollResponse) error {
 	resp.Places, resp.Hold = s.placesOf(book, rpc.Caller(ctx).Name), s.board.hold()
+	resp.Notices = s.noticesFor(req.Shunned)
 	if req.Hold > 0 && len(resp.Changed) > 0 {
 		return s.catchUp(ctx)
 	} else if req.Hold > 0 {
@@ -107,6 +108,11 @@ func (s *Service) complete(ctx context.Context, book *jobs.Book, req *api.PollRe
 	}
 	s.Group.Look(func(r kv.Reader) { resp.Sites = s.Catalog.Mesh.Addresses(r) })
 	return nil
+}
+
+// noticesFor returns those of the revoked nodes that an agent does not yet shun.
+func (s *Service) noticesFor(shunned []trust.Fingerprint) []trust.Notice {
+	return slices.DeleteFunc(slices.Clone(*s.notices.Load()), func(n trust.Notice) bool { return slices.Contains(shunned, n.Node) })
 }
 
 // asksFor holds back an ask until the change that its operator made before it has come too.

@@ -228,6 +228,7 @@ func (a *agent) describe() *api.PollRequest {
 	defer a.mu.Unlock()
 	req := &api.PollRequest{
 		Instance: a.link.instance, Version: a.Version, TakesUnions: true, Hold: a.link.hold, Asks: a.state.recentAsks(), Jobs: a.state.held(),
+		Shunned: a.link.shunned(),
 	}
 	// A poll has room for only so many, and one that is running matters most.
 	running := slices.DeleteFunc(slices.Clone(a.runs), func(r *run) bool { return !r.ended.IsZero() })
@@ -249,6 +250,7 @@ func (a *agent) describe() *api.PollRequest {
 // take acts on a site's answer.
 func (a *agent) take(resp *api.PollResponse) {
 	defer wait.Wake(a.reconsider)
+	a.link.shun(resp.Notices)
 	a.link.hold = min(max(resp.Hold, api.ShortestPoll), api.LongestPoll)
 	for name, refusal := range a.takeJobs(resp) {
 		a.Printf("job %s is refused: %v", name, refusal)

@@ -48,6 +48,10 @@ type link struct {
 	// clients are by site, for the credential of holder. They outlast a search, whose handshakes are its whole cost.
 	clients map[string]*rpc.Client
 	holder  trust.Identity
+	// profile has their credentials, which shun the revoked nodes.
+	profile *config.Profile
+	// stale says that they may be connected to a node that has been revoked since.
+	stale bool
 	// node is the one that answered last, and hold how long it wants an idle agent to wait.
 	node *node
 	hold time.Duration
@@ -64,6 +68,22 @@ func (l *link) close() {
 	for _, c := range l.clients {
 		c.Close()
 	}
+}
+
+// shun takes the notices of revoked nodes.
+func (l *link) shun(notices []trust.Notice) {
+	if len(notices) > 0 {
+		before := len(l.shunned())
+		failover.RememberRevoked(l.profile, notices)
+		l.stale = l.stale || len(l.shunned()) > before
+	}
+}
+
+func (l *link) shunned() []trust.Fingerprint {
+	if l.profile == nil {
+		return nil
+	}
+	return l.profile.Credentials.Shunned()
 }
 
 // jittered keeps a fleet that is in the same trouble from acting as one.
@@ -168,14 +188,18 @@ func (a *agent) candidates(profile *config.Profile, last *node) ([]*node, error)
 		return nil, err
 	}
 	l := &a.link
-	if id := profile.Credentials.Identity(); id.Key != l.holder.Key || !id.Expires.Equal(l.holder.Expires) {
+	if id := profile.Credentials.Identity(); id.Key != l.holder.Key || !id.Expires.Equal(l.holder.Expires) || l.stale {
 		l.close()
-		l.clients, l.holder = map[string]*rpc.Client{}, id
+		for _, node := range l.shunned() { // The cache may not have taken them.
+			profile.Credentials.Shun(node)
+		}
+		l.clients, l.holder, l.profile, l.stale = map[string]*rpc.Client{}, id, profile, false
 	}
+	failover.RecallRevoked(l.profile)
 	var first, rest []*node
 	for _, site := range sites {
 		if l.clients[site.Name] == nil {
-			l.clients[site.Name] = rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name})
+			l.clients[site.Name] = rpc.NewClient(l.profile.Credentials, rpc.Options{Site: site.Name})
 		}
 		addrs := failover.KnownNodes(profile, site)
 		rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
@@ -199,7 +223,7 @@ var (
 )
 
 func (a *agent) pollUntil(ctx context.Context, until time.Time) error {
-	for time.Now().Before(until) && wait.Sleep(ctx, leastPoll) {
+	for time.Now().Before(until) && !a.link.stale && wait.Sleep(ctx, leastPoll) {
 		select {
 		case <-a.tell: // This poll says it.
 		default:

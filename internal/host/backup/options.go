@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/failover"
@@ -58,6 +59,8 @@ type Options struct {
 	DryRun bool
 	// Limit is the most bytes to upload in a second. Zero is no limit.
 	Limit int
+	// Profile, unless nil, hears of the nodes that are revoked.
+	Profile *config.Profile
 	// Fence may be nil.
 	Fence *failover.Fence
 	// Cache may be nil.

@@ -19,8 +19,14 @@ type postponement struct {
 
 // begin opens the backup at a site, or returns a failover.PostponedError.
 func (b *Backup) begin(ctx context.Context, site *client.Site, req *api.BeginRequest) (*api.BeginResponse, error) {
+	if b.Profile != nil {
+		req.Shunned = b.Profile.Credentials.Shunned()
+	}
 	begun, err := client.Call(ctx, site, api.Begin, req)
 	if err == nil {
+		if b.Profile != nil {
+			failover.RememberRevoked(b.Profile, begun.Notices)
+		}
 		b.Fence.Learn(begun.Fence)
 		if outside := b.Fence.Check(site.Name); outside != nil { // The site has lost the rule.
 			site.Unpin(ctx, req.Key)
