@@ -209,13 +209,13 @@
 ## internal/format/record
 
 - [A backup without root was filed under the wrong clone](clone-without-root-is-filed-under-the-original.md)
-- [A clone's first backups expired the original's, and so did all backups of a clone with equal IDs](clones-first-backups-expire-the-original.md)
 - [Snapshots of a very long path made every listing huge](long-path-swells-listings.md)
 - [`restore-hosts` left out last night's job if another had run 256 times since](restore-hosts-busy-job-hides-other.md)
 - [`restore-hosts` leaves out a job that runs every night, and exits 0, if a later job names its paths and one more but excludes a part of them.](restore-hosts-drops-job-of-fewer-paths.md)
 - [One snapshot dated ahead made `restore-hosts` leave out the other jobs](restore-hosts-misled-by-clock.md)
 - [`restore-hosts` left out a job when a later one saved a folder inside it](restore-hosts-nested-job.md)
 - [`restore-hosts` leaves out a monthly job without the promised warning, once a policy has thinned the nightly one.](restore-hosts-silent-on-monthly-job.md)
+- [The stamps that tell clones apart gave the shared past to whichever ran first](stamps-gave-the-past-to-the-faster-clone.md)
 
 ## internal/format/zstandard
 
@@ -257,6 +257,7 @@
 - [A hook that hung cost its host every later night](hook-that-hangs.md)
 - [`job run` started nothing if the nodes restarted before the agent connected](job-run-is-lost-in-a-restart.md)
 - [A change of the host's zone started its nightly jobs at once](new-zone-starts-a-job-by-day.md)
+- [A restored host ran the hook after, which deleted the restored dump](restored-host-runs-the-hook-after.md)
 - [A run that began while the state folder hung never took its lock](run-without-its-lock-runs-twice.md)
 - [A site that was behind gave a removed job back to an agent](site-behind-gives-a-removed-job-back.md)
 - [In a fleet's first night, hosts started in bunches](starts-bunch-up-in-a-first-night.md)
@@ -367,6 +368,7 @@
 
 - [A job that froze its files in a `before` script takes back what another job saved meanwhile, in `restore-hosts` and `latest:/PATH`.](frozen-job-hides-newer-files.md)
 - [After a failover, `latest` gives the day before from another dataset, although the host kept its cache and the clocks are right.](latest-path-is-earlier-dataset.md)
+- [The stamps that tell clones apart gave the shared past to whichever ran first](stamps-gave-the-past-to-the-faster-clone.md)
 
 ## internal/host/choose
 
@@ -596,11 +598,11 @@
 - [Other sites' file lists used up the room that a site keeps for its own hosts](plans-take-the-last-room.md)
 - [A rebuilt site stayed short of its last twentieth](rebuilt-site-short-of-last-twentieth.md)
 - [Sites that mended each other's damage ignored link limits](remains-ignore-link-limits.md)
+- [A returning site fetched most of its backlog before tonight's snapshot](returning-site-fetches-history-before-tonight.md)
 - [A host's second job of the night sent its first job to the end of a backlog](second-job-sends-first-behind-backlog.md)
 - [A full site spends its hosts' kept room on a copy for which nothing is freed, and then refuses their backups](shared-data-takes-kept-room.md)
 - [Over 150 kbit/s, `status` called a busy link unreachable for some seconds at a time](slow-link-is-called-unreachable.md)
 - [After its nodes had stalled, a full site did not take the snapshot that would make room](stalls-keep-a-full-site-behind.md)
-- [A returning site fetched most of its backlog before tonight's snapshot](returning-site-fetches-history-before-tonight.md)
 - [A test of pushes failed once under the race detector](test-of-pushes-fails-now-and-then.md)
 - [Two tests fail on a machine with twenty times more work than cores](two-tests-fail-at-a-load-of-600.md)
 
@@ -686,6 +688,7 @@
 
 ## internal/mesh/surplus
 
+- [A site dropped its surplus copy although the data had rotted at every keeper](branch-drops-what-has-rotted-at-all-keepers.md)
 - [A branch dropped its copy while the only keeper had no spare](only-keeper-answers-without-a-spare.md)
 - [Some waits had no bound, or held what others needed](unbounded-waits.md)
 
@@ -731,6 +734,7 @@
 - [A renamed match of a wildcard made a host late](renamed-match-makes-a-host-late.md)
 - [`report` called a lost bucket held at the site that was asked](report-calls-lost-bucket-fine.md)
 - [The report said that a site held a bucket of which it had nothing](report-counts-an-empty-site-as-a-buckets-holder.md)
+- [The report forgot a stopped dataset once a limit had emptied it](report-forgets-a-freed-dataset.md)
 - [A job that had stopped was `late` for one morning only](report-forgets-stopped-job.md)
 - [`restore-hosts` left out last night's job if another had run 256 times since](restore-hosts-busy-job-hides-other.md)
 - [`report` hid a stopped job if another used the same list file](reused-list-hides-a-stopped-job.md)
@@ -975,6 +979,7 @@
 - [A fifth grave loss dropped a good snapshot](fifth-grave-loss-drops-a-good-snapshot.md)
 - [Forgetting one snapshot made a full site free its last copy of the job](forget-frees-a-full-sites-last-copy.md)
 - [A full site freed its last copy of a job between a `forget` and the next backup](forget-then-backup-frees-last-copy.md)
+- [Forgetting a job's newest snapshots widened the floor's gap](forgotten-newest-widens-the-floors-gap.md)
 - [Freeing a history that several sites had written stalled the site](freeing-a-braided-history-stalls-the-site.md)
 - [A full site freed its last copy of a job for one that was already forgotten](full-site-drops-last-copy-for-a-forgotten-one.md)
 - [A full site gave up its newest copies of a job, and kept only the first](full-site-keeps-only-the-first-backup.md)
@@ -1456,6 +1461,8 @@
 ## test/fixed/admin
 
 - [A policy locked what a cut-off site had made and forgotten before it](locking-policy-brings-back-older-forgotten.md)
+- [The report forgot a stopped dataset once a limit had emptied it](report-forgets-a-freed-dataset.md)
+- [`trash empty --all` was refused for one host on hold](trash-empty-stops-at-a-host-on-hold.md)
 
 ## test/fixed/agents
 
@@ -1465,6 +1472,7 @@
 - [A wildcard in a mapped snapshot passed over a mounted disk](mapped-wildcard-misses-a-mounted-disk.md)
 - [On a slow line, `runs` listed a failure twice](one-failure-is-listed-twice-on-a-slow-line.md)
 - [An agent ignored changes after one from a site with a fast clock](pause-is-ignored-after-a-fast-clock.md)
+- [A restored host ran the hook after, which deleted the restored dump](restored-host-runs-the-hook-after.md)
 - [A job's wildcard lost an unmounted disk behind a symlink or under `--map-path`](wildcard-still-loses-a-linked-or-mapped-disk.md)
 
 ## test/fixed/buckets
@@ -1691,6 +1699,10 @@
 - [`backup --qemu` leaves out a vhost-user disk without a word](vhost-user-disk-is-left-out-in-silence.md)
 - [A write that bypassed QEMU was missing from every later snapshot](write-past-the-bitmap-is-missed.md)
 
+## test/known/admin
+
+- [A retired host's bucket, emptied with a new key, keeps a restore point](retired-hosts-emptied-bucket-keeps-its-points.md)
+
 ## test/known/clients
 
 - [With `TMPDIR` full, a restore of many hard links passes its memory limit](hard-links-fill-memory-without-a-temporary-folder.md)
@@ -1764,6 +1776,7 @@
 - [A host that a stolen node had forged became valid for good by renewing](forged-host-outlives-stolen-node.md)
 - [`host list` hid a revocation](host-list-hides-a-swept-revocation.md)
 - [A host whose enrolment was lost with its site is locked out by a second profile, and stays so after that is revoked as the message asks](host-of-a-lost-site-stays-contested.md)
+- [A host never heard that a node was revoked](hosts-never-hear-of-a-revoked-node.md)
 - [The hundredth administrator in a line was refused, with the hosts that they added](hundredth-rotation-locks-out.md)
 - [`find` showed files of snapshots for which the audit log had no entry](identical-snapshots-read-unaudited.md)
 - [A late copy of `trash empty` frees what was forgotten afterwards](late-trash-empty-frees-later-forget.md)
