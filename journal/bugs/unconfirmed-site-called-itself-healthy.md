@@ -10,7 +10,7 @@
 
 **What stays, and why.** The 503 is needed: the site may lack writes that it has confirmed.
 The field `healthy` stays true meanwhile. A site that was rolled back has the very disks of one that lost power at that earlier moment, so it would have to be false after every power cut during a cut of links, until the links return. Scripts for 0.6 wait for it after a restart, and would hang.
-The drill goes by that field, so it can still flag such a read. Its checker was not changed.
+`report`, the console, the metrics and the drill go by that field, so the drill can still flag such a read. Its checker was not changed.
 
 **Test.** `TestASiteThatCameBackCutOffSaysThatItIsNotYetConfirmed` and `TestASiteThatMayHaveBeenRolledBackIsNotCalledHealthy`.
 
