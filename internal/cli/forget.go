@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,7 @@ out. It only says how many are selected, until you add --yes. Here --before a da
 	yes := cmd.Flags().Bool("yes", false, "forget the snapshots that the options select")
 	dryRun := cmd.Flags().BoolP("dry-run", "n", false, "only show what would be put in the trash")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		batches := [][]string{args}
 		args, err := pick.specs(cmd.Context(), args, func(found choose.Selection) ([]api.SnapshotInfo, error) {
 			list, err := onlyIfDecided(found)
 			if err != nil {
@@ -59,13 +61,14 @@ out. It only says how many are selected, until you add --yes. Here --before a da
 			if !*yes && !*dryRun {
 				return nil, errUnconfirmed("forget " + describeSelection(list))
 			}
+			batches = byWholeDatasets(list)
 			return list, nil
 		})
 		if err != nil {
 			return err
 		}
 		if *dryRun {
-			return previewForget(cmd.Context(), a, pick, args)
+			return previewForget(cmd.Context(), a, pick, batches)
 		}
 		changed, _, err := change(cmd.Context(), a, pick, args, api.Forget)
 		if err != nil {
@@ -76,17 +79,35 @@ out. It only says how many are selected, until you add --yes. Here --before a da
 	return cmd
 }
 
-func previewForget(ctx context.Context, a *app, pick *picker, specs []string) error {
-	pick.onlyLooks = true
-	preview := &api.ForgetPreview{Snapshots: []api.Brief{}, Emptied: []string{}}
-	if err := pick.withIDs(ctx, a, specs, func(site *client.Site, ids *api.IDs) error {
-		part, err := client.Call(ctx, site, api.PreviewForget, ids)
-		if err == nil {
-			preview.Snapshots, preview.Emptied = append(preview.Snapshots, part.Snapshots...), append(preview.Emptied, part.Emptied...)
+// byWholeDatasets divides the IDs of a selection among calls. A site sees that a dataset would be emptied only if one call names all of it.
+func byWholeDatasets(list []api.SnapshotInfo) (batches [][]string) {
+	datasets := map[string][]string{}
+	for i := range list {
+		name := list[i].Snapshot.Host + "/" + list[i].Snapshot.Dataset
+		datasets[name] = append(datasets[name], list[i].ID.String())
+	}
+	for _, name := range slices.Sorted(maps.Keys(datasets)) {
+		if last := len(batches) - 1; last >= 0 && len(batches[last])+len(datasets[name]) <= selectionBatch {
+			batches[last] = append(batches[last], datasets[name]...)
+		} else {
+			batches = slices.AppendSeq(batches, slices.Chunk(datasets[name], api.MaxIDs))
 		}
-		return err
-	}); err != nil {
-		return err
+	}
+	return batches
+}
+
+func previewForget(ctx context.Context, a *app, pick *picker, batches [][]string) error {
+	preview := &api.ForgetPreview{Snapshots: []api.Brief{}, Emptied: []string{}}
+	for _, specs := range batches {
+		if err := pick.withBatch(ctx, a, specs, func(site *client.Site, ids *api.IDs) error {
+			part, err := client.Call(ctx, site, api.PreviewForget, ids)
+			if err == nil {
+				preview.Snapshots, preview.Emptied = append(preview.Snapshots, part.Snapshots...), append(preview.Emptied, part.Emptied...)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
 	}
 	for _, dataset := range preview.Emptied {
 		a.messages.Printf("warning: %s would have no snapshot left", dataset)

@@ -24,8 +24,6 @@ type picker struct {
 	*snapshotFilter
 	// many lets a command take more snapshots than one call does, although it may then stop half way.
 	many bool
-	// onlyLooks says that the command changes nothing.
-	onlyLooks bool
 	// coming has a selection take the snapshots that have yet to reach the site too.
 	coming bool
 	// reason is that of a hold.
@@ -136,7 +134,7 @@ func (p *picker) withIDs(ctx context.Context, a *app, specs []string, do func(*c
 	for batch := range slices.Chunk(specs, selectionBatch) {
 		switch err := p.withBatch(ctx, a, batch, do); {
 		case err == nil:
-		case p.onlyLooks || done == 0 && ctx.Err() == nil:
+		case done == 0 && ctx.Err() == nil:
 			return err
 		default:
 			return exit.PartWay(fmt.Sprintf("stopped after %d of %d snapshots, and the next %d may be done too", done, len(specs), len(batch)), err)
