@@ -17,3 +17,6 @@ A site that was cut off, down or rebuilt may have known an old backup for less. 
 
 **Cost.** Two more reads for each recent backup of the host, and up to seven bytes in each commit's record.
 A new leader takes a site's clock for right until it has heard from it. A freed snapshot counts by the clock of the site that told of it.
+
+**What is left** is a clock that is set back while its site is down or rebuilt. A stop of a week with a clock set back by a week leaves the same state as a restart, so a lone site could err towards the host only by granting a new quota at each restart.
+Another site that kept running does know, but no record says when it got each backup. Neither was built. The refusal is explicit, and ends within a night.
