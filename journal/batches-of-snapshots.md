@@ -82,6 +82,7 @@ The last two rows include [the hold on missed snapshots](tonight-first.md) and a
 - **A batch that failed sent its snapshots alone for good.** One cut fails every batch under way, and parks the rest. Now they are barred from batches for 2 s, which doubles each time.
 - **A batch needed four snapshots.** After a hold each job starts on its own timer, so about 250 of 1,000 went alone. A large backlog now starts a batch of any size, and batches grow once all places are taken.
 - **Chains shared the queue of listings with tonight's snapshots.** On twelve busy nodes 1,454 waited in it. They now have their own, with three entries at a time.
+- **Segments mixed hosts,** so a chunk could be [stored as a patch on another host's](bugs/batch-stores-patches-across-hosts.md).
 - **I left buckets out.** Their restore points are over half of the long drill's snapshots.
 
 ## What it costs

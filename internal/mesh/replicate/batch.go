@@ -166,6 +166,7 @@ func (b *batchFetch) check(ctx context.Context, chains []chain) (*settleResult, 
 	order := &settleOrder{Chains: make([]gate.Chain, len(chains)), After: b.Group.Committed(), Room: b.Room}
 	for i, c := range chains {
 		order.Chains[i].Base, order.Chains[i].Next = c.base.ID, c.next
+		order.Hosts = append(order.Hosts, c.snapshots[0].Snapshot.Host)
 		for _, e := range c.snapshots {
 			order.Chains[i].Trees = append(order.Chains[i].Trees, e.Snapshot.Root)
 		}

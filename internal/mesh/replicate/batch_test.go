@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -317,6 +318,48 @@ func TestABatchLeavesASlowLinkOnceAnotherSiteHasItAll(t *testing.T) {
 		}
 		if slow := report(t, c).Links[0].ReceivedBytes; slow > 4<<20 {
 			t.Errorf("%d bytes came over the capped link", slow)
+		}
+	})
+}
+
+// The copyist's new files are edits of the owner's old ones, which are bases in the same batch.
+func TestABatchStoresNoPatchOnAnotherHostsChunk(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, a, b := startBatching(t)
+		file := noise(1, 24)
+		arrives(b, a.Save(ofHost("owner", file)))
+		owners := b.Lead().Store.Table.Summary().Last
+		hosts := []string{"copyist", "other", "third"}
+		for _, host := range hosts {
+			arrives(b, saveLine(a, host, 1)...)
+		}
+		m.Cut(a.Site, b.Site)
+		copied := manifesttest.File()
+		for _, part := range file.Parts {
+			copied.Parts = append(copied.Parts, "copy"+part.(string))
+		}
+		for _, host := range append(hosts, "owner") { // So that the newest of each has missed a parent.
+			a.Save(ofHost(host, manifesttest.File("missed", host)))
+		}
+		newest := []*meshtest.Snapshot{a.Save(ofHost("owner", edited(file))), a.Save(ofHost("copyist", copied))}
+		for _, host := range hosts[1:] {
+			newest = append(newest, a.Save(ofHost(host, manifesttest.File("newest", host))))
+		}
+		var batched atomic.Bool
+		a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+			name := chunk.Sum([]byte(copied.Parts[0].(string)))
+			batched.CompareAndSwap(false, replicate.OfBatch(call) && bytes.Contains(kv.Encode(call.Body), name[:]))
+			return handle()
+		})
+		m.Heal()
+		arrives(b, newest...)
+		onOwners := func(file manifesttest.Item) bool {
+			found, err := b.Lead().Store.Locator.Have(t.Context(), []chunk.Name{chunk.Sum([]byte(file.Parts[0].(string)))}, b.Leader().Group.Applied())
+			meshtest.Must(t, err)
+			return slices.ContainsFunc(b.Lead().Store.Table.Pack(found[0].Pack).Dependencies, func(d packtable.Dependency) bool { return d.Pack <= owners })
+		}
+		if !batched.Load() || onOwners(copied) || !onOwners(edited(file)) {
+			t.Errorf("in a batch: %t. Patches on the owner's chunks: the copyist's %t, its own %t", batched.Load(), onOwners(copied), onOwners(edited(file)))
 		}
 	})
 }

@@ -332,8 +332,9 @@ type settleOrder struct {
 	After      consensus.Position
 	// Chains, unless nil, are a batch's, and take the place of the diff. Only format 7 has them.
 	Chains []gate.Chain `cbor:",omitzero"`
-	// Room is about the most bytes that they should ask for.
-	Room int64 `cbor:",omitzero"`
+	// Hosts has the host of each, and Room is about the most bytes that they should ask for.
+	Hosts []string `cbor:",omitzero"`
+	Room  int64    `cbor:",omitzero"`
 }
 
 // settleResult says that the snapshot is whole, or what it needs next.

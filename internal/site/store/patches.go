@@ -22,8 +22,8 @@ const (
 	// leastPatched is the smallest chunk that is stored as a patch. Smaller ones
 	// compress well together, and would each cost a reader a seek.
 	leastPatched = 32 << 10
-	// worthAPack is the bytes of chunks whose compression costs what one more pack does.
-	worthAPack = 512 << 10
+	// WorthAPack is the bytes of chunks whose compression costs what one more pack does.
+	WorthAPack = 512 << 10
 	// applyBatch is how many patches' bases are read at once.
 	applyBatch = MaxRead / (patch.MaxBases * patch.MaxBaseSize)
 )
@@ -53,7 +53,7 @@ func (d *Condenser) Add(c *patch.Chunk) {
 }
 
 // Blocks returns all that was added.
-func (d *Condenser) Blocks() []block.Block { return d.blocks(worthAPack) }
+func (d *Condenser) Blocks() []block.Block { return d.blocks(WorthAPack) }
 
 // blocks has no patch unless they stand for at least that many bytes.
 func (d *Condenser) blocks(least int) []block.Block {
