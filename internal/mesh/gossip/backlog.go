@@ -30,19 +30,24 @@ var (
 	// A site that is far behind copies nothing new until it has read the backlog. So its parts stay large
 	// on a busy machine, where a turn takes about as long for a small one, and its commits wait somewhat longer.
 	longBacklog = &consensus.Bulk{Least: 64 << 10, Most: 512 << 10}
+	// A site that has not been away goes on copying, so its commits matter more.
+	// Its slowest node must keep up with one such part for each longest rest.
+	sharedBacklog = &consensus.Bulk{Least: 32 << 10, Most: 512 << 10}
 	// A site that is rebuilt after a loss serves no restore and fetches nothing until it has replayed the history.
 	replay = &consensus.Bulk{Least: 256 << 10, Most: 512 << 10, Urgent: true}
 	// It is then not done until it has read the newest records.
 	rebuildsBacklog = &consensus.Bulk{Least: replay.Least, Most: replay.Most}
 )
 
-func kindOfBacklog(r kv.Reader, farBehind bool) *consensus.Bulk {
+func kindOfBacklog(r kv.Reader, request *Request) *consensus.Bulk {
 	switch afterLoss := rebuild.IsAfterLoss(r); {
 	case afterLoss && rebuild.IsReplaying(r):
 		return replay
 	case afterLoss:
 		return rebuildsBacklog
-	case farBehind:
+	case request.FarBehind && request.Abreast:
+		return sharedBacklog
+	case request.FarBehind:
 		return longBacklog
 	}
 	return backlog
@@ -127,7 +132,7 @@ func (g *Gossip) takeBacklog(ctx context.Context, from string, request *Request)
 			wait.Sleep(ctx, headStart)
 		}
 		yields = false
-		return g.receiveBacklog(ctx, q, intake, request.FarBehind)
+		return g.receiveBacklog(ctx, q, intake, request)
 	})
 	if err != nil || !reply.Taken {
 		b.tally.note(func(t *taken) { t.refused++ })
@@ -161,7 +166,7 @@ func (g *Gossip) verify(ctx context.Context, q *queued) {
 }
 
 // receiveBacklog is receiveFresh as bulk work.
-func (g *Gossip) receiveBacklog(ctx context.Context, q *queued, intake *Intake, farBehind bool) (problem string, err error) {
+func (g *Gossip) receiveBacklog(ctx context.Context, q *queued, intake *Intake, request *Request) (problem string, err error) {
 	b := g.backlogs
 	defer b.activate(q.from)()
 	g.receiving.Add(1)
@@ -173,7 +178,7 @@ func (g *Gossip) receiveBacklog(ctx context.Context, q *queued, intake *Intake, 
 	}
 	defer b.turn.Release(1)
 	var kind *consensus.Bulk
-	g.config.Group.Look(func(r kv.Reader) { kind = kindOfBacklog(r, farBehind) })
+	g.config.Group.Look(func(r kv.Reader) { kind = kindOfBacklog(r, request) })
 	for work := 1; work > 0 && problem == "" && err == nil; {
 		var spent consensus.Spent
 		spent, err = kind.TimedStep(ctx, g.config.Group, func(ctx context.Context, most int) (_ int, err error) {

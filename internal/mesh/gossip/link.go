@@ -22,6 +22,8 @@ type Request struct {
 	BytesAhead int `cbor:"4,keyasint,omitzero"`
 	// FarBehind means that the batch is part of a backlog of over FarBehind records.
 	FarBehind bool `cbor:"5,keyasint,omitzero"`
+	// Abreast means that other sites are sent that backlog too, so it is the sender that was away.
+	Abreast bool `cbor:"6,keyasint,omitzero"`
 }
 
 // Reply tells the sender what the receiver now holds.
@@ -295,7 +297,7 @@ func (l *Link) probe() []ledger.Step {
 
 func (l *Link) send(now time.Time, request Request) *Exchange {
 	request.Since, request.Batch.To = l.at, l.at.Log
-	request.BytesAhead, request.FarBehind = l.bytesInFlight, l.relayAll
+	request.BytesAhead, request.FarBehind, request.Abreast = l.bytesInFlight, l.relayAll, l.accompanied
 	x := &Exchange{Request: request, attempt: l.attempt, size: sizeOf(request.Batch.Steps), sent: now}
 	l.inFlight, l.bytesInFlight, l.lastSent = l.inFlight+1, l.bytesInFlight+x.size, now
 	x.Bytes = l.bytesInFlight

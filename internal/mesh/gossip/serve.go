@@ -120,7 +120,7 @@ func (g *Gossip) takeWith(
 		case <-changed:
 			continue
 		case <-patience.C:
-			if g.receiving.Load() > 0 || moves() { // Records are coming, however slowly.
+			if g.receiving.Load() > 0 || moves() || g.config.Group.Committed() > g.config.Group.Applied() { // Records may be coming.
 				patience.Reset(grace)
 				continue
 			}
