@@ -53,7 +53,9 @@ scale measure --from cut --kit run --speed 1080 --days 0 --capped=false --acts r
 | Commit p99 elsewhere | 0.025 | 3.2, 0.79, 1.8 | 1.1, 0.39, 0.71 |
 | Commit p99 at the far site | 0.022 | 1.4, 1.5, 1.6 | **2.6, 1.3, 1.8**, which is no better |
 
-The machine's host withheld up to a fifth of the processors, and least in the second run before.
+An ordinary night of those hosts at `--speed 1800` is no slower. Its copies' p99 was 0.49, 0.28 and 0.31 s before and 0.28, 0.28 and 0.32 after, and the nodes took 484, 404 and 472 s of CPU against 398, 392 and 473.
+
+In the return, the machine's host withheld up to a fifth of the processors, and least in the second run before.
 
 | Change | Gain by itself |
 |---|---|
@@ -72,6 +74,8 @@ With 12,000 hosts on 31 machines, and caps, the returned site asked for 29 plans
 - **A full link finished nothing.** A snapshot has no place in the order until it has been planned, so all plans went before any data. Under the caps above, tonight's snapshots came faster than a link carried their plans.
   A healthy site had asked for 265 plans and no segment after 105 s, and listed the first sampled snapshot after 446 s. While data waits, the first pages of missed snapshots' plans now get an eighth of the link.
   In `TestALinkFinishesWhatItHasPlannedWhileMissedSnapshotsOutrunIt`, 1,000 requests listed one before, and now list over 450 of a possible 500. The cost: after a return the smallest need is found eight times later, which is under a minute for Halvard (computed).
+- **Tonight's snapshot waited for its own job's late one,** whose plan had been asked for, and lifted that into the round. Once plans had only an eighth, that cost the returned site 39 s, at full counts.
+  The hold ends 512 records early, which there was before all of tonight's commits. A late snapshot whose need is not known yet now makes way at once.
 - **A burst of expiries is a backlog too,** for 30 to 100 ms. Each such hold wrote two lines to the log. It also made every unoffered snapshot late that had begun before it, however long after it committed. Only what arrives with the backlog is now late, and holds of under 2 s are not logged.
 - The hold first ended at 128 records. A night at 480 times the real rate kept the count just above that, for 7 s.
 - The test of the hold was wrong twice. First it let a later batch block an earlier one, so that no record came for 10 s. Then its records came so fast that it passed without the hold.
@@ -89,5 +93,9 @@ With 12,000 hosts on 31 machines, and caps, the returned site asked for 29 plans
 
 **Without caps, the copies' p99 is 4 to 14 times an ordinary night's, and the target is 1.5.** No queue is shared, but the processors are: the nodes kept 22 to 25 of the 32 busy, in a flat profile.
 Chunks of eight bytes on such links come a hundred times as fast as real ones could. Slowing a backlog whenever commits are slow would cure that, and would slow the rebuild of a busy site, which has its own target.
+
+With caps and 12,000 hosts, the copies' p99 was 1.85 s while a site was behind in records and 0.46 s after, against an ordinary 0.39 with release 0.6. A fresh record still waits for the backlog that its sender has taken.
+
+**Sites hardly share encodings under caps.** One node of the returned site was asked for 124 segments and encoded 123. Each asker blurs its order on purpose, and the links have different rates, which is probably why. The blur lets them relay to each other, which spares the origin its link as well.
 
 `grep 'catching up'` in a leader's log gives each hold and the requests so far. `grep 'serving a backlog'` in any node's gives the segments that it was asked for, and how many it encoded.

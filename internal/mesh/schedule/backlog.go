@@ -33,13 +33,9 @@ func (s *Scheduler) isLate(t *Transfer) bool {
 // Old reports whether the transfer is of an earlier night, and nobody waits for it.
 func (t *Transfer) Old() bool { return t.class >= late }
 
-// lift moves a late lead into the round, since one of tonight's snapshots waits for it.
+// lift moves a late lead that is well under way into the round, since one of tonight's snapshots waits for it.
 func (s *Scheduler) lift(lead *Transfer) {
-	c := thisRound
-	if lead.sized {
-		c = s.round.admit(lead, lead.need)
-	}
-	s.reclass(lead, c, lead.need)
+	s.reclass(lead, s.round.admit(lead, lead.need), lead.need)
 	s.advance(lead)
 }
 

@@ -133,9 +133,10 @@ func (s *Scheduler) startNewest(now time.Time, j *job) {
 		j.newestSince = now
 	}
 	for _, lead := range slices.Clone(j.leads) {
-		if !lead.sizing() && lead.batch == nil && (!lead.sized || j.hardlyBegun(lead.need) || next.Bytes < lead.waiting) {
+		outranked := lead.class == late && !s.isLate(next) // Its plan or batch may be behind thousands, so it is not worth the wait.
+		if (outranked || !lead.sizing() && lead.batch == nil) && (!lead.sized || j.hardlyBegun(lead.need) || next.Bytes < lead.waiting) {
 			s.makeWay(lead)
-		} else if lead.class == late && !s.isLate(next) {
+		} else if outranked {
 			s.lift(lead)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // missLastWeek has site 1 hear of a week-old snapshot of each of so many hosts.
@@ -95,5 +97,30 @@ func TestABurstOfRecordsMakesNoLaterSnapshotLate(t *testing.T) {
 	s.Pending(m.now.Add(time.Hour), long)
 	if s.NextCheck().Old() {
 		t.Error("it counts as one of an earlier night")
+	}
+}
+
+func TestTonightIsPlannedBeforeEarlierNightsAlsoOfItsOwnJob(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 2)
+	s := m.sites[1]
+	s.Link("0").Tune(true, 250*time.Millisecond, 0)
+	askForPlans := func() {
+		for c := s.NextCheck(); c != nil; c = s.NextCheck() {
+			s.Checked(m.now, c, Result{Outcome: Lacking, Plan: &Plan{Root: chunk.Name(c.ID)}, Holders: []string{"0"}})
+		}
+	}
+	for host := range 100 {
+		old := m.save(0, fmt.Sprint(host), nil).Snapshot
+		old.Time = old.Time.Add(-7 * 24 * time.Hour)
+		s.Pending(m.now, old)
+	}
+	askForPlans()
+	tonight := m.save(0, "50", nil).Snapshot
+	s.Pending(m.now, tonight)
+	s.Tick(m.now.Add(settleTime))
+	askForPlans()
+	if f, _ := s.NextFetch(m.now.Add(settleTime)); f.Transfer.ID != tonight.ID {
+		t.Errorf("the first plan is of host %s's snapshot of %v", f.Transfer.Dataset.Host, f.Transfer.Time)
 	}
 }
