@@ -83,6 +83,7 @@ The last two rows include [the hold on missed snapshots](tonight-first.md) and a
 - **A batch needed four snapshots.** After a hold each job starts on its own timer, so about 250 of 1,000 went alone. A large backlog now starts a batch of any size, and batches grow once all places are taken.
 - **Chains shared the queue of listings with tonight's snapshots.** On twelve busy nodes 1,454 waited in it. They now have their own, with three entries at a time.
 - **Segments mixed hosts,** so a chunk could be [stored as a patch on another host's](bugs/batch-stores-patches-across-hosts.md).
+- **All holders shared the places for batches,** so one slow link could take them all. A tester saw that by reading. Each set of holders now has two places of its own.
 - **I left buckets out.** Their restore points are over half of the long drill's snapshots.
 
 ## What it costs
@@ -90,6 +91,7 @@ The last two rows include [the hold on missed snapshots](tonight-first.md) and a
 - A batch fetches no compressed file in its opened form, and looks for no similar object under another key. So a snapshot with 64 kB of changed files that are named as compressed goes alone, as does one that lacks over 1 MiB. Below that, such files and objects may cross whole.
 - A chunk that is new within a gap, and gone by its end, has no base.
 - A snapshot that goes alone does not wait for a chunk that a batch is fetching, so that may cross twice.
+- A newest snapshot that is superseded while it is in a batch is still fetched.
 - A rotten chunk at the only holder fails its whole segment. The other snapshots in it are late by a few seconds for each halving of their gap.
 
 ## The drill

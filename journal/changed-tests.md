@@ -394,4 +394,4 @@ The script for uploads of the same bytes gave way to `TestTheSameBytesAtOncePayO
 `TestAHostsOnlyKeeperLooksForRotBeforeItAnswers` now hides its rot from the nodes' review of changed files, which had found it with no look at all. That is stricter.
 The tests of stamps are new in this release. They now give a clone its original's cache path, and demand that the shared past is of neither.
 
-`TestALongLineOfOneDatasetIsFetchedSeveralAtATime` now has its holder refuse batches, since one plan would otherwise bring the whole line. It asserts the same of the snapshots that go alone. Nobody else has read that change.
+`TestALongLineOfOneDatasetIsFetchedSeveralAtATime` now has its holder refuse batches, since one plan would otherwise bring the whole line. It asserts the same of the snapshots that go alone. A model that did not write the change found it as strict for those.

@@ -25,6 +25,9 @@ const (
 	batchFailures = 2
 	// A snapshot that a batch has failed joins no other for firstBar, which doubles each time. A link may have been to blame.
 	firstBar = 2 * time.Second
+	// Even if a lane is full, any set of holders may have ownBatches in it, so that none waits for another's slow link.
+	// A full lane is searched for such each searchEvery.
+	ownBatches, searchEvery = 2, 500 * time.Millisecond
 	// plannedEach is the room on a link that each snapshot adds to a batch's plan.
 	plannedEach = 512
 )
@@ -48,10 +51,12 @@ type Batch struct {
 type batchLane struct {
 	// next has as its starters the transfers that wait for a batch. Some may have left.
 	next    Batch
-	running int
+	running []*Batch
+	// searched is when it was last found that only the holders of running batches have more to send.
+	searched time.Time
 }
 
-// LimitBatches sets how many batches of each class may be under way. With zero, each snapshot goes alone.
+// LimitBatches sets how many batches of each class may be under way, but for ownBatches. With zero, each snapshot goes alone.
 func (s *Scheduler) LimitBatches(most int) { s.mostBatches = most }
 
 // leftToBatch reports whether a batch will take the place of the transfer's check.
@@ -86,10 +91,14 @@ func (s *Scheduler) NextBatch(now time.Time) *Batch {
 	s.fillGaps()
 	for i := range s.batches {
 		lane := &s.batches[i]
-		for len(lane.next.starters) > 0 && (lane.running < s.mostBatches || s.mostBatches == 0) {
-			b := s.gather(now, lane)
+		crowded := s.mostBatches > 0 && len(lane.running) >= s.mostBatches
+		for len(lane.next.starters) > 0 && (!crowded || now.Sub(lane.searched) >= searchEvery) {
+			b := s.gather(now, lane, crowded)
+			if crowded && b.count == 0 {
+				lane.searched = now
+			}
 			if s.mostBatches > 0 && (b.count >= leastBatch || b.count > 0 && s.byID.len() >= BatchSize) {
-				lane.running++
+				lane.running = append(lane.running, b)
 				return b
 			}
 			for _, t := range b.starters {
@@ -100,8 +109,12 @@ func (s *Scheduler) NextBatch(now time.Time) *Batch {
 	return nil
 }
 
-// gather takes the first that wait in a lane, and as many others as fit.
-func (s *Scheduler) gather(now time.Time, lane *batchLane) *Batch {
+// gather takes the first that wait in a lane, and as many others as fit. If that is crowded, it passes over the holders that have their own batches.
+func (s *Scheduler) gather(now time.Time, lane *batchLane, crowded bool) *Batch {
+	running := map[linkSet]int{}
+	for _, b := range lane.running {
+		running[s.linksWhere(func(l *Link) bool { return slices.Contains(b.Holders, l.Site) })]++
+	}
 	b, holders := &Batch{class: lane.next.class}, linkSet(0)
 	full := false
 	lane.next.starters = slices.DeleteFunc(lane.next.starters, func(t *Transfer) bool {
@@ -115,7 +128,7 @@ func (s *Scheduler) gather(now time.Time, lane *batchLane) *Batch {
 		case shared == 0 || cost > room:
 			s.goAlone(t)
 			return true
-		case b.count > 0 && shared != holders:
+		case b.count > 0 && shared != holders, crowded && running[shared] >= ownBatches:
 			return false
 		case b.count+len(gap) > BatchSize || b.cost+cost > room:
 			full = true
@@ -184,7 +197,8 @@ func (s *Scheduler) BatchErrand(b *Batch, wants []Want, p *Plan) (t *Transfer, d
 
 // EndBatch takes the Outcome of each snapshot: Over, Unwanted, Failed if it must go alone, or else Again.
 func (s *Scheduler) EndBatch(now time.Time, b *Batch, outcomes map[record.ID]Outcome) {
-	s.batches[b.class].running--
+	lane := &s.batches[b.class]
+	lane.running = slices.DeleteFunc(lane.running, func(other *Batch) bool { return other == b })
 	for _, t := range slices.Concat(b.Runs...) {
 		if o, known := outcomes[t.ID]; known && o == Over || o == Unwanted {
 			s.finish(now, t, o == Over)

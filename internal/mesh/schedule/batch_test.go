@@ -90,7 +90,7 @@ func TestAfterAnyHistoryWithBatchesEverySnapshotArrivesAndNothingIsLeft(t *testi
 		}
 		left := []int{len(c.errands), c.memory.errands.used, c.byID.len(), c.datasets.len(), c.busy.len(), len(c.gaps), c.filling, len(c.running)}
 		for _, lane := range c.batches {
-			left = append(left, lane.running, len(lane.next.starters))
+			left = append(left, len(lane.running), len(lane.next.starters))
 		}
 		if slices.ContainsFunc(left, func(n int) bool { return n != 0 }) {
 			t.Fatalf("seed %d leaves %v", seed, left)
@@ -125,5 +125,28 @@ func TestALargeBacklogThatComesInATrickleIsFetchedInBatches(t *testing.T) {
 	}
 	if alone >= BatchSize || batches == 0 || batches > 10 {
 		t.Errorf("%d snapshots went alone at once, and the others in %d batches", alone, batches)
+	}
+}
+
+func TestBatchesOnOneLinkDoNotHoldUpThoseOnAnother(t *testing.T) {
+	s := New(1)
+	s.LimitBatches(4)
+	count := 0
+	miss := func(site string, snapshots int) {
+		s.Link(site).Tune(true, time.Millisecond, 0)
+		for range snapshots {
+			count++
+			id := record.ID{byte(count), byte(count >> 8), 1}
+			s.Pending(epoch, Snapshot{ID: id, Backup: record.Key(id[:]), Dataset: Dataset{Host: strconv.Itoa(count)}, Sites: []string{site}, Ahead: true, Unbounded: true})
+		}
+	}
+	miss("slow", 10*BatchSize)
+	miss("fast", 10*BatchSize)
+	started := map[string]int{}
+	for b := s.NextBatch(epoch); b != nil; b = s.NextBatch(epoch) {
+		started[b.Holders[0]]++
+	}
+	if started["slow"] != 4 || started["fast"] != ownBatches {
+		t.Errorf("the batches under way are %v", started)
 	}
 }
