@@ -22,6 +22,9 @@ import (
 // followedHosts is about how many of each site's hosts have their snapshots followed to another site.
 const followedHosts = 200
 
+// slowSpan is the time from which a commit or a copy is logged.
+const slowSpan = time.Second
+
 // night is one backup of every host of a mesh.
 type night struct {
 	*mesh
@@ -139,7 +142,15 @@ func (n *night) noteCommit(site int, took time.Duration) {
 		commits = &n.farCommits
 	}
 	if took > 0 {
-		*commits = append(*commits, span{time.Now().Add(-took), took})
+		n.noteSpan(commits, "a commit at "+siteNames[site], span{time.Now().Add(-took), took})
+	}
+}
+
+// noteSpan is called with the lock held. The log says where and when a held night was slow.
+func (n *night) noteSpan(all *spans, what string, s span) {
+	*all = append(*all, s)
+	if n.length > 0 && s.took > slowSpan {
+		log.Printf("slow: %s took %.1f s, from %.0f s into the night", what, s.took.Seconds(), s.began.Sub(n.began).Seconds())
 	}
 }
 
@@ -161,7 +172,7 @@ func (n *night) timeCopy(ctx context.Context, origin int, id record.ID) {
 		_, err := n.awaitListing(ctx, (origin+1)%farSite, id)
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.copies = append(n.copies, span{began, time.Since(began)})
+		n.noteSpan(&n.copies, "a copy to "+siteNames[(origin+1)%farSite], span{began, time.Since(began)})
 		return err
 	})
 }
