@@ -395,3 +395,5 @@ The script for uploads of the same bytes gave way to `TestTheSameBytesAtOncePayO
 The tests of stamps are new in this release. They now give a clone its original's cache path, and demand that the shared past is of neither.
 
 `TestALongLineOfOneDatasetIsFetchedSeveralAtATime` now has its holder refuse batches, since one plan would otherwise bring the whole line. It asserts the same of the snapshots that go alone. A model that did not write the change found it as strict for those.
+
+`TestNoCheckLetsAFolderFromBeforeARebuildBeWiped` and `TestADiskWithAnEarlierLineageIsNotDrained` took for granted that one small backup puts shards on every node's disk. On one starved core, 5 of 64 disks had none, and such a disk rightly may be wiped. They now back up until every disk has a volume, and demand the same of the checks.

@@ -66,6 +66,19 @@ func TestARemovedDiskKeepsTheChangesThatTheSiteLacks(t *testing.T) {
 	})
 }
 
+// fillEveryDisk backs up, and waits for the other sites, until each node has shards on its disk. A busy site may leave a node out of a pack.
+func fillEveryDisk(t *testing.T, site *mesh.Site) {
+	t.Helper()
+	harness.Eventually(t, "every disk to have shards", func() bool {
+		backUp(t, site, "a", 1000, "--wait-for", "all")
+		return !slices.ContainsFunc(site.Nodes, func(n *mesh.Node) bool {
+			volumes, err := filepath.Glob(filepath.Join(n.Disks[0], "*", "*", "*.vol"))
+			harness.Check(t, err)
+			return len(volumes) == 0
+		})
+	})
+}
+
 // formAfresh has a site begin a new lineage on empty disks. Its old ones get the suffix ".old".
 func formAfresh(t *testing.T, site *mesh.Site) {
 	t.Helper()
@@ -79,7 +92,7 @@ func formAfresh(t *testing.T, site *mesh.Site) {
 func TestADiskWithAnEarlierLineageIsNotDrained(t *testing.T) {
 	t.Parallel()
 	site := harness.Start(t, mesh.Config{Sites: 2, Disks: 1}).Sites[0]
-	backUp(t, site, "a", 1000, "--wait-for", "all")
+	fillEveryDisk(t, site)
 	formAfresh(t, site)
 	old := site.Nodes[0].Disks[0] + ".old"
 	folders, err := filepath.Glob(filepath.Join(old, "*", "*"))

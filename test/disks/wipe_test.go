@@ -53,7 +53,7 @@ func TestNoCheckLetsAFolderFromBeforeARebuildBeWiped(t *testing.T) {
 	t.Parallel()
 	m := harness.Start(t, mesh.Config{Sites: 2, Nodes: 4, Disks: 1})
 	site, other := m.Sites[0], m.Sites[1]
-	backUp(t, site, "a", 1000, "--wait-for", "all")
+	fillEveryDisk(t, site)
 	harness.Kill(other.Nodes...)
 	backUp(t, site, "b", 1000)
 	harness.Kill(site.Nodes...)
