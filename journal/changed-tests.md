@@ -396,4 +396,4 @@ The tests of stamps are new in this release. They now give a clone its original'
 
 `TestALongLineOfOneDatasetIsFetchedSeveralAtATime` now has its holder refuse batches, since one plan would otherwise bring the whole line. It asserts the same of the snapshots that go alone. A model that did not write the change found it as strict for those.
 
-`TestNoCheckLetsAFolderFromBeforeARebuildBeWiped` and `TestADiskWithAnEarlierLineageIsNotDrained` took for granted that one small backup puts shards on every node's disk. On one starved core, 5 of 64 disks had none, and such a disk rightly may be wiped. They now back up until every disk has a volume, and demand the same of the checks.
+`TestNoCheckLetsAFolderFromBeforeARebuildBeWiped` and `TestADiskWithAnEarlierLineageIsNotDrained` took for granted that one small backup puts shards on every node's disk. On one starved core, 5 of 64 disks had none, and such a disk rightly may be wiped. They now back up until every disk has a volume, and demand the same of the checks. A model that did not write the change read it and found it as strict: only the set-up differs, and the added backups reach the other site, so there is still exactly one only copy.
