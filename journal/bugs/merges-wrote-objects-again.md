@@ -16,4 +16,4 @@
 
 **Test.** `TestAClashUndoesNoDeleteAndCanBeRevertedToEitherSide` and `TestAnyOrderOfMergesGivesOneStateOfTheClientsWrites`. The drill's checker excuses no returned object.
 
-**Cost.** After a failover across a cut in which the old site expired a backup, pgBackRest restores only after `bucket revert`. Sites of release 0.6 go on making copies until they are upgraded.
+**Cost.** After a failover across a cut in which the old site expired a backup, pgBackRest restores only after `bucket revert`. Sites of release 0.6 go on making copies until they are upgraded. In one run on real nodes, such a site and an upgraded one agreed on two clashes, each with the copies. No test repeats that.
