@@ -565,7 +565,9 @@
 
 ## internal/mesh/gossip
 
+- [A busy site was sent its backlog many times, and read it at a tenth of its pace](a-busy-site-is-sent-its-backlog-many-times.md)
 - [A site that was slow to apply its log counted as out of contact](busy-site-counts-as-out-of-contact.md)
+- [Fresh records between healthy sites waited for a returned site's backlog](fresh-records-wait-for-a-returned-sites-backlog.md)
 - [`hold` says that no other site has heard of it, although one has, if the node that took the command has no route to the other sites](heard-hold-is-called-unheard.md)
 - [A site that lost its data folders could save one backup twice](lost-data-folders-save-a-backup-twice.md)
 - [Old machines that were running when their site was rebuilt say for ever that they must be kept running](old-machines-are-never-dismissed.md)
@@ -1222,6 +1224,7 @@
 - [A download from the console broke off if its snapshot was freed meanwhile](console-download-takes-no-pin.md)
 - [The Hosts page was wrong in four ways](console-hosts.md)
 - [The sign-in page said "admin admin"](console-says-admin-admin.md)
+- [The console's search missed all but one job of a dataset](console-search-misses-a-job.md)
 - [A sign-out at a node without a majority was undone by a restart](console-sign-out-undone.md)
 - [The names of damaged files were shown to viewers, and lay unencrypted in every data folder](damage-leaks-file-names.md)
 - [Damage to a snapshot in the trash was never mended](damaged-trash-never-mended.md)

@@ -71,9 +71,10 @@ func (c *console) hosts(v *visit) error {
 	return c.render(v, http.StatusOK, "hosts", "Hosts", p)
 }
 
+// matches takes any part of HOST/DATASET/, so a dataset between two slashes must be whole.
 func matches(row *api.DatasetReport, query string) bool {
 	has := func(name string) bool { return strings.Contains(strings.ToLower(name), strings.ToLower(query)) }
-	return has(row.Host+"/"+row.Dataset) || row.Bucket && has("s3://"+row.Dataset)
+	return has(row.Host+"/"+row.Dataset+"/") || row.Bucket && has("s3://"+row.Dataset)
 }
 
 type datasetPage struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"iter"
 	"net/http"
 	"path"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -26,9 +28,11 @@ type searchPage struct {
 	// unheld counts the datasets with snapshots that only holders have.
 	unheld  int
 	holders []string
+	// partial counts the datasets of which a partial snapshot was searched.
+	partial int
 
 	Query, Hosts string
-	// Older includes all snapshots, also in the trash, and not only each dataset's newest.
+	// Older includes all snapshots, also in the trash, and not only each job's newest.
 	Older bool
 	Rows  []foundRow
 	// Searched counts the snapshots, and Unlisted the matches for which the page has no room.
@@ -46,7 +50,7 @@ type foundRow struct {
 func (row foundRow) Folder() string { return path.Dir(row.Path) }
 
 func (c *console) search(v *visit) error {
-	p := searchPage{Query: v.FormValue("q"), Hosts: v.FormValue("hosts"), Older: v.FormValue("older") != ""}
+	p := searchPage{Query: v.FormValue("q"), Hosts: strings.TrimSpace(v.FormValue("hosts")), Older: v.FormValue("older") != ""}
 	switch from := v.Header.Get("Sec-Fetch-Site"); {
 	case !v.user.MayReadFiles():
 		return rpc.Errorf(rpc.Denied, "%s may not look inside snapshots", v.user)
@@ -82,25 +86,48 @@ func (c *console) search(v *visit) error {
 		p.Problems = append(p.Problems, fmt.Sprintf("This site lacks snapshots of %s, which were not searched. Use `meshvault find`, or the console of %s.",
 			text.Count(p.unheld, "dataset"), strings.Join(p.holders, " or ")))
 	}
+	if p.partial > 0 {
+		p.Problems = append(p.Problems, fmt.Sprintf("Snapshots of %s are partial, and may lack files.", text.Count(p.partial, "dataset")))
+	}
+	if len(names) == 0 {
+		p.Problems = append(p.Problems, "No host with snapshots matches. Give a whole name, or a pattern such as web-*.")
+	}
 	return c.render(v, http.StatusOK, "find", "Files", p)
+}
+
+// choose returns those of a dataset's snapshots, given newest first, that are to be searched. It notes what that leaves out.
+// Without Older they are the newest of each job that has run lately.
+func (p *searchPage) choose(dataset iter.Seq[catalog.Entry]) (todo []*catalog.Entry) {
+	var newest time.Time
+	chosen, unheld, partial := map[record.Job]bool{}, false, false
+	for e := range dataset {
+		s := &e.Snapshot
+		if !p.Older && len(todo) > 0 && newest.Sub(s.Time) > record.JobSpan {
+			break
+		}
+		switch {
+		case !p.Older && chosen[s.Job()]:
+		case e.AtOthers():
+			unheld, p.holders = true, slices.Compact(slices.Sorted(slices.Values(append(p.holders, e.Sites...))))
+		case e.Visible() || e.Listed() && p.Older:
+			if len(todo) == 0 {
+				newest = s.Time
+			}
+			todo, chosen[s.Job()], partial = append(todo, &e), true, partial || s.Omitted > 0
+		}
+	}
+	if unheld {
+		p.unheld++
+	}
+	if partial {
+		p.partial++
+	}
+	return todo
 }
 
 func (c *console) searchDataset(ctx context.Context, p *searchPage, name catalog.DatasetName) error {
 	var todo []*catalog.Entry
-	noted := false
-	c.Group.Look(func(r kv.Reader) {
-		for e := range c.Catalog.Snapshots.Dataset(r, name.Host, name.Dataset) {
-			if e.AtOthers() && !noted {
-				noted, p.unheld = true, p.unheld+1
-				p.holders = slices.Compact(slices.Sorted(slices.Values(append(p.holders, e.Sites...))))
-			}
-			if e.Visible() || e.Listed() && p.Older {
-				if todo = append(todo, &e); !p.Older {
-					break
-				}
-			}
-		}
-	})
+	c.Group.Look(func(r kv.Reader) { todo = p.choose(c.Catalog.Snapshots.Dataset(r, name.Host, name.Dataset)) })
 	for len(todo) > 0 {
 		req := &api.SearchRequest{Patterns: [][]byte{[]byte(p.Query)}, IgnoreCase: true}
 		for _, e := range todo[:min(len(todo), api.MaxSearched)] {
