@@ -20,14 +20,14 @@ So the applier is the limit, if the three overlap. They did not:
 
 ## The design
 
-No record, row or entry has changed. A request has two more fields, which release 0.6 skips.
+No record, row or entry has changed. A request has three more fields, which release 0.6 skips.
 
 | Rule | Where |
 |---|---|
 | Signatures are checked as batches come, on all processors but one | `gossip/backlog.go` |
 | A part that has room takes along the batches behind it. Each of those is still answered by what the state holds | `gossip/backlog.go`, `intake.go` |
 | A batch waits for as long as those ahead of it move, within the time that its sender allows for them | `gossip/serve.go` |
-| Parts are still [sized by time](bulk-work.md). Their least size is 8 KB, 64 KB at a site that is over 4,096 records behind, and 256 KB at one that is rebuilt after a loss | `gossip/backlog.go` |
+| Parts are still [sized by time](bulk-work.md). Their least size is 8 KB, 64 KB at a site that is over 4,096 records behind, 32 KB if other sites get the same backlog, and 256 KB at one that is rebuilt after a loss | `gossip/backlog.go` |
 | A lost site takes no rests while it replays. It still waits for its slowest node | `Bulk.Urgent` |
 | The links that send a long backlog keep abreast, and stay narrow | `gossip/convoy.go` |
 
@@ -88,11 +88,28 @@ An idle site gains only about 1.4 times, since it was near its applier's pace be
 - I took the persistent second sender in the logs for a site that would not yield, and built the third option for it. It was the returned site's own leader. It pulled batch after batch, because the backlog had yet to reach one of the logs.
 - On a crowded machine the applier ran for 0.5 s of the 6.2 s in which it was applying. I expected the same on the cluster. There it was computing all that time, at under half the speed.
 
+## On many machines
+
+Two sites of twelve nodes and two of three, with four cores each, played a return after twelve nights of 12,000 hosts. Each column is one run, and has the other changes of its hour too, such as rests for the report's figures.
+
+| | An ordinary night | Changes 1 to 4 | Also 6 to 9 | Target |
+|---|---|---|---|---|
+| The returned site has the records of 108,000 snapshots, s | | 78 | 48 | 50 |
+| Of that: applying; slow nodes; the log; rests | | 37; 18; 11; 11 | 23; 11; 11; 2 | |
+| The others have its 36,000, s | | 21 | 33 | 50 |
+| A commit's p99 over the night, at the returned site, s | 0.33 | 0.69 | 0.53 | 0.66 |
+| The same elsewhere | 0.15 | **0.34** | **0.36** | 0.30 |
+| A fresh copy's p99, s | 0.39 | **0.82** | **2.7** | 0.58 |
+
+Both misses of the second run lay in the 33 s in which the healthy sites read the backlog. One node of a site of three had lost 45% of its processors to other tenants.
+Bulk work waits at most 100 ms for a slow node, so parts of 64 KB came at 1,550 records a second, which was more than it could apply. It fell seconds behind, and other sites relayed the backlog to it as well.
+I take it that it had refused fresh records whose predecessors waited for its own applier. No line of the log shows that.
+
+So a site that reads a returned site's backlog now takes parts from 32 KB, and a batch is not refused early while the node's applier has work. Those two changes and change 5 came after these runs.
+
 ## What stands in the way
 
-With changes 1 to 4, a site of twelve nodes of four cores read 108,000 snapshots in 78 s, and the other sites its 36,000 in 21 s. That is one run.
-Of the 78 s, 37 went to applying, 18 to slow nodes, 11 to the log and 11 to rests. Commits took 2.1 and 2.3 times as long as on an ordinary night, at the 99th percentile, and fresh copies 2.1 times.
-
+- **A site reads no faster than its slowest node applies,** and the links keep the other sites at that pace. A node that is slower than the least pace still falls behind, and commits there wait. That pace is about 1,500 records a second at the returned site, and half of that at the others.
 - **The applier's profile is flat.** On the cluster, commits were 27% of it, claims 15%, verdicts 8%, writing the rows 28% and noting changes for the figures 7%. Allocation is a fifth, spread over all of those.
 - Beside it, each node spent nearly as much on Pebble's compactions, and three quarters as much on garbage collection. Larger memtables were not tried.
 - Two sites may go on sending one backlog to different nodes, each bringing a part. That lasted 40 s on the cluster, at 1.3 sendings.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
@@ -25,4 +26,9 @@ func SlowReceive(command consensus.AnyCommand, each time.Duration) consensus.Any
 		return result, err
 	}
 	return receive
+}
+
+// Take takes a batch, as if a site had sent it.
+func (g *Gossip) Take(ctx context.Context, from string, batch ledger.Batch) (*Reply, error) {
+	return g.take(ctx, from, &Request{Batch: batch})
 }

@@ -166,3 +166,25 @@ func TestAGreetingTellsHowFarAheadASiteIs(t *testing.T) {
 		})
 	})
 }
+
+// Its sender would otherwise relay the third site's records, to a node that is behind already.
+func TestABatchIsNotRefusedWhileWhatItNeedsWaitsForTheApplier(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		site := gossiptest.Start(t, gossiptest.Options{
+			Sites: []string{"a"}, Nodes: 1,
+			Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return []consensus.AnyCommand{commits(c), toil} },
+		}).Sites[0]
+		node, batch := site.Leader(), ledger.Batch{}
+		time.Sleep(5 * time.Second)
+		site.View(func(r kv.Reader) {
+			batch.To = ledger.Now(r).Log
+			batch.Steps = []ledger.Step{{After: record.Vector{batch.To: ledger.HeadOf(r, batch.To).Seq + 1}}}
+		})
+		node.Go(func(ctx context.Context) { _, _ = toil.Propose(ctx, node.Group, new(700*time.Millisecond)) })
+		time.Sleep(10 * time.Millisecond)
+		node.Go(func(ctx context.Context) { _, _ = commits(site.Catalog).Propose(ctx, node.Group, new(1)) })
+		if reply, err := site.Gossip(node).Take(t.Context(), "b", batch); err != nil || !reply.Taken {
+			t.Errorf("got %+v and %v", reply, err)
+		}
+	})
+}
