@@ -107,6 +107,17 @@ I take it that it had refused fresh records whose predecessors waited for its ow
 
 So a site that reads a returned site's backlog now takes parts from 32 KB, and a batch is not refused early while the node's applier has work. Those two changes and change 5 came after these runs.
 
+### A stall
+
+In a third run, with those, the other sites had the records after 22 s, with two slow commits and one slow copy. But the returned site's leader lost 28% of its processors. The records took 60 s, and **248 of 370 commits took over a second meanwhile, and up to 23 s.**
+The slow leader made the log slow, and parts grow with the log's latency. They reached 700 records, while the wait for a slow node stayed at 100 ms. So the leader was given more than it could apply, for a minute.
+Release 0.6 had as long a stall on those machines. The pipeline did bring this way to it, since a part used to end with its batch.
+
+The parts of a long backlog now start again from their least size whenever a node is behind. `TestLongBulkWorkDoesNotBuryASlowLeaderBehindASlowLog` has a leader that is five times slower, and syncs of 70 ms, on virtual time.
+Its longest write fell from 6.0 s to 1.4 s, and the leader stays 97% busy. I had guessed 1.2 s. Merely holding parts at their least size while a node is behind also gave 1.4 s.
+The cost is at a site that is always behind: `TestABusySiteReadsALongBacklogOnceAndInFewEntries` took about 9 s with that first form, in place of 5 to 7.
+Other bulk work, and the backlog of a site that is rebuilt, still grow beside a node that is behind. They were left alone, since nothing has measured what the rule would cost them.
+
 ## What stands in the way
 
 - **A site reads no faster than its slowest node applies,** and the links keep the other sites at that pace. A node that is slower than the least pace still falls behind, and commits there wait. That pace is about 1,500 records a second at the returned site, and half of that at the others.

@@ -29,10 +29,10 @@ var (
 	backlog = &consensus.Bulk{Least: freshBytes, Most: 128 << 10}
 	// A site that is far behind copies nothing new until it has read the backlog. So its parts stay large
 	// on a busy machine, where a turn takes about as long for a small one, and its commits wait somewhat longer.
-	longBacklog = &consensus.Bulk{Least: 64 << 10, Most: 512 << 10}
+	longBacklog = &consensus.Bulk{Least: 64 << 10, Most: 512 << 10, Long: true}
 	// A site that has not been away goes on copying, so its commits matter more.
 	// Its slowest node must keep up with one such part for each longest rest.
-	sharedBacklog = &consensus.Bulk{Least: 32 << 10, Most: 512 << 10}
+	sharedBacklog = &consensus.Bulk{Least: 32 << 10, Most: 512 << 10, Long: true}
 	// A site that is rebuilt after a loss serves no restore and fetches nothing until it has replayed the history.
 	replay = &consensus.Bulk{Least: 256 << 10, Most: 512 << 10, Urgent: true}
 	// It is then not done until it has read the newest records.

@@ -35,6 +35,9 @@ type Bulk struct {
 	Least, Most int
 	// Urgent work matters more than the time of the site's commits. It leaves the applier no rest, and waits only for nodes that are behind.
 	Urgent bool
+	// Long work starts again from entries of Least items when a node is behind. Those that have grown with the log's
+	// latency would otherwise outweigh longestRest, and that node would fall further behind for as long as the work lasts.
+	Long bool
 }
 
 // Step calls propose, which should make an entry of at most so many items, and returns how many it had.
@@ -47,6 +50,9 @@ func (b *Bulk) Step(ctx context.Context, g *Group, propose func(ctx context.Cont
 // TimedStep is Step, and says where the time went.
 func (b *Bulk) TimedStep(ctx context.Context, g *Group, propose func(ctx context.Context, most int) (items int, err error)) (Spent, error) {
 	step := spending{urgent: b.Urgent}
+	if b.Long && g.anyBehind() {
+		g.bulk.forget(b)
+	}
 	items, err := propose(context.WithValue(ctx, bulkKey{}, &step), g.bulk.size(b))
 	spent := step.read()
 	if err == nil && items > 0 {
@@ -91,6 +97,13 @@ func (l *bulkLane) size(b *Bulk) int {
 	}
 	allowed := min(max(r.allowed/r.entries, float64(miniature.Hasten(partCost))), float64(mostPartCost))
 	return max(b.Least, int(min(r.items*allowed/max(r.cost, 1), 2*r.items/r.entries, float64(b.Most))))
+}
+
+// forget has a kind's entries start from its Least again.
+func (l *bulkLane) forget(b *Bulk) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.recent, b)
 }
 
 func (l *bulkLane) learn(b *Bulk, items int, spent Spent) {

@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
@@ -132,6 +135,53 @@ func TestUrgentBulkWorkTakesNoRest(t *testing.T) {
 		}))
 		if share := float64(items*choreCost) / float64(time.Since(began)); share < 0.9 {
 			t.Errorf("it took %.2f of the applier's time", share)
+		}
+	})
+}
+
+// Entries grow with the log's latency, which says nothing of how much the slowest node can apply.
+func TestLongBulkWorkDoesNotBuryASlowLeaderBehindASlowLog(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		o, costs := options(t, 3), new([3]atomic.Int64)
+		o.Configure = func(i int, cfg *consensus.Config) {
+			costs[i].Store(int64(choreCost))
+			cfg.Commands = []consensus.AnyCommand{put, chore(&costs[i])}
+		}
+		var syncTime atomic.Int64
+		o.WrapFS = func(_ int, fs vfs.FS) vfs.FS {
+			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if isSync(op) {
+					time.Sleep(time.Duration(syncTime.Load()))
+				}
+				return nil
+			}))
+		}
+		s := consensustest.Start(t, o)
+		leader, proposer, _ := roles(s)
+		costs[leader].Store(int64(5 * choreCost))
+		syncTime.Store(int64(70 * time.Millisecond))
+		const items = 15_000
+		var done atomic.Bool
+		n, kind, began := s.Nodes[proposer], &consensus.Bulk{Least: 60, Most: 1024, Long: true}, time.Now()
+		n.Go(func(life context.Context) {
+			defer done.Store(true)
+			if err := consensus.InParts(life, n.Group, kind, make([]int, items), func(ctx context.Context, part []int) error {
+				_, err := chore(nil).Propose(ctx, n.Group, &part)
+				return err
+			}); err != nil {
+				t.Error(err)
+			}
+		})
+		var worst time.Duration
+		for ; !done.Load(); time.Sleep(170 * time.Millisecond) {
+			asked := time.Now()
+			write(t, s.Nodes[leader], "k", "v")
+			worst = max(worst, time.Since(asked))
+		}
+		share := float64(5*items*choreCost) / float64(time.Since(began))
+		t.Logf("share %.2f, longest write %v", share, worst)
+		if worst > 2*time.Second || share < 0.5 { // A node that is further behind counts as lagging.
+			t.Fail()
 		}
 	})
 }
