@@ -115,7 +115,7 @@ Release 0.6 had as long a stall on those machines. The pipeline did bring this w
 
 The parts of a long backlog now start again from their least size whenever a node is behind. `TestLongBulkWorkDoesNotBuryASlowLeaderBehindASlowLog` has a leader that is five times slower, and syncs of 70 ms, on virtual time.
 Its longest write fell from 6.0 s to 1.4 s, and the leader stays 97% busy. I had guessed 1.2 s. Merely holding parts at their least size while a node is behind also gave 1.4 s.
-The cost is at a site that is always behind: `TestABusySiteReadsALongBacklogOnceAndInFewEntries` took about 9 s with that first form, in place of 5 to 7.
+The cost is at a site that is always behind: `TestABusySiteReadsALongBacklogOnceAndInFewEntries` took about 9 s, in place of 5 to 7.
 Other bulk work, and the backlog of a site that is rebuilt, still grow beside a node that is behind. They were left alone, since nothing has measured what the rule would cost them.
 
 ## What stands in the way

@@ -8,4 +8,4 @@
 
 **Test.** `TestLongBulkWorkDoesNotBuryASlowLeaderBehindASlowLog`.
 
-**Cost.** A site that is always behind reads a backlog about a third more slowly.
+**Cost.** A site that is always behind takes about half as long again for a backlog.
