@@ -138,7 +138,8 @@ func (m *model) settle(sites ...*catalogtest.Site) {
 				}
 			}
 			if detect.MayReopen(s.Disk) {
-				s.Listings.Judge(s.Disk, detect.Review(s.Catalog, s.Disk, modelDataset)...)
+				reopened, _ := detect.Review(s.Catalog, s.Disk, modelDataset)
+				s.Listings.Judge(s.Disk, reopened...)
 			}
 			var batch []record.Judgement
 			for _, id := range s.Snapshots.Unjudged(s.Disk) {

@@ -27,7 +27,8 @@ func (s *site) upgrade() *site {
 func (s *site) settle() (verdicts int) {
 	for ; verdicts < 1000; verdicts++ {
 		if MayReopen(s.tx) {
-			s.cat.Listings.Judge(s.tx, Review(s.cat, s.tx, catalog.DatasetName{Host: "web", Dataset: "d"})...)
+			reopened, _ := Review(s.cat, s.tx, catalog.DatasetName{Host: "web", Dataset: "d"})
+			s.cat.Listings.Judge(s.tx, reopened...)
 		}
 		var oldest record.ID
 		for _, oldest = range s.cat.Snapshots.Unjudged(s.tx) {

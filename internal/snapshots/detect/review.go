@@ -18,6 +18,10 @@ import (
 // The leader's reviews take at most one part in reviewRatio of the time, and are at most reviewEvery apart.
 const reviewRatio, reviewEvery = 50, 10 * time.Minute
 
+// slowestRow is the most time that a review counts for each dataset and snapshot that it reads.
+// Any more was spent waiting, as for the log or a disk that hung, and earns no rest.
+const slowestRow = time.Millisecond
+
 // MayReopen reports whether all sites understand a verdict's Round.
 func MayReopen(r kv.Reader) bool { return formats.BetweenSites(r) >= 5 }
 
@@ -49,7 +53,7 @@ func (d *Detector) review(ctx context.Context) {
 	var epoch uint64
 	due := map[catalog.DatasetName]time.Time{}
 	for rest := follow.Pause; wait.Sleep(ctx, rest); {
-		began := time.Now()
+		began, rows := time.Now(), 0
 		d.Group.Look(func(r kv.Reader) {
 			if !MayReopen(r) || d.Catalog.Mesh.MaySpeak(r) != nil || rebuild.Halfway(r) {
 				mark, due = follow.Mark{}, map[catalog.DatasetName]time.Time{}
@@ -72,22 +76,25 @@ func (d *Detector) review(ctx context.Context) {
 			if at.After(began) || ctx.Err() != nil {
 				continue
 			}
-			if round := d.reopen(ctx, name); round == 0 {
+			round, read := d.reopen(ctx, name)
+			rows += 1 + read
+			if round == 0 {
 				delete(due, name)
 			} else { // Data that stays unreadable is tried less and less often.
 				due[name] = time.Now().Add(time.Second << min(round, 10))
 			}
 		}
-		rest = max(follow.Pause, wait.Times(reviewRatio, began, reviewEvery))
+		earned := reviewRatio * slowestRow * time.Duration(rows)
+		rest = max(follow.Pause, wait.Times(reviewRatio, began, min(earned, reviewEvery)))
 	}
 }
 
-// reopen returns the highest Round that it has tried to begin in a dataset, or zero.
-func (d *Detector) reopen(ctx context.Context, name catalog.DatasetName) (round uint32) {
+// reopen returns the highest Round that it has tried to begin in a dataset, or zero, and how many snapshots it has read.
+func (d *Detector) reopen(ctx context.Context, name catalog.DatasetName) (round uint32, read int) {
 	var batch []record.Judgement
-	d.Group.View(func(r kv.Reader, _ consensus.Position) { batch = Review(d.Catalog, r, name) })
+	d.Group.View(func(r kv.Reader, _ consensus.Position) { batch, read = Review(d.Catalog, r, name) })
 	if len(batch) == 0 {
-		return 0
+		return 0, read
 	}
 	if _, err := Command(d.Catalog).Propose(ctx, d.Group, &batch); err != nil {
 		d.Log.Debug("verdicts were not reopened", "error", err)
@@ -96,13 +103,13 @@ func (d *Detector) reopen(ctx context.Context, name catalog.DatasetName) (round 
 	for _, j := range batch {
 		round = max(round, j.Verdict.Round)
 	}
-	return round
+	return round, read
 }
 
-// Review reopens the verdicts of a dataset that this site can now improve on.
-func Review(cat *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (reopened []record.Judgement) {
+// Review reopens the verdicts of a dataset that this site can now improve on. It also returns how many snapshots it has read.
+func Review(cat *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (reopened []record.Judgement, read int) {
 	if !cat.Snapshots.Keeps(r, name.Host) { // It will never have all that they were compared with.
-		return nil
+		return nil, 0
 	}
 	jobs, absent := map[record.Job][]*catalog.Entry{}, map[record.ID]bool{}
 	for e := range cat.Snapshots.Dataset(r, name.Host, name.Dataset) {
@@ -124,5 +131,5 @@ func Review(cat *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (reopen
 		}
 	}
 	slices.SortFunc(reopened, func(a, b record.Judgement) int { return a.ID.Compare(b.ID) })
-	return reopened
+	return reopened, len(absent)
 }
