@@ -122,7 +122,7 @@ Other bulk work, and the backlog of a site that is rebuilt, still grow beside a 
 
 - **A site reads no faster than its slowest node applies,** and the links keep the other sites at that pace. A node that is slower than the least pace still falls behind, and commits there wait. That pace is about 1,500 records a second at the returned site, and half of that at the others.
 - **The applier's profile is flat.** On the cluster, commits were 27% of it, claims 15%, verdicts 8%, writing the rows 28% and noting changes for the figures 7%. Allocation is a fifth, spread over all of those.
-- Beside it, each node spent nearly as much on Pebble's compactions, and three quarters as much on garbage collection. Larger memtables were not tried.
+- Beside it, each node spent nearly as much on Pebble's compactions, and three quarters as much on garbage collection. Larger memtables were not tried, and commits beside a collection were not timed again after change 9.
 - Two sites may go on sending one backlog to different nodes, each bringing a part. That lasted 40 s on the cluster, at 1.3 sendings.
 - The first window leaves before any peer's pace is known, so a fresh record may wait for all of it once.
 - A fresh record still waits for the whole backlog at a site that gets it only through a third.
