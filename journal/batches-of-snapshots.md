@@ -75,6 +75,16 @@ A batch takes a transfer's steps once: a check, a plan, a check, the segments, a
 
 The last two rows include [the hold on missed snapshots](tonight-first.md) and a quicker reading of records, which came in the same hour. The earlier run on many machines had far more chunks. The batches of manifests, of restore points and the listings' own turns were not measured by themselves.
 
+The commits before and after the batches also ran a busy rebuild in turn, on eight cores of a quiet machine:
+
+| Three runs each | 294e2c5c | 547ee12d |
+|---|---|---|
+| Snapshots a second, until healthy | 129, 142, 184 | 380, 344, 409 |
+| The same while fetching | 158, 176, 238 | 781, 770, 883 |
+| The site's processor time for each, ms | 12.8, 12.9, 9.5 | 2.8, 2.9, 2.5 |
+
+**So a busy rebuild passes the drill's 250 a second, and misses the target of 500.** Of its 29 to 35 s, the replay took 10 to 16, the fetching 14 to 16, and 4 to 6 went by before the site called itself healthy. I did not trace that last wait.
+
 ## What I got wrong
 
 - **I took a snapshot's recorded cost for its need.** A missed snapshot also lacks its parents' data. A tester showed that [tonight's waited behind such a batch](bugs/fresh-snapshot-waits-behind-a-batch.md), and that [a batch kept to a slow link](bugs/batch-stays-on-a-slow-link.md).
