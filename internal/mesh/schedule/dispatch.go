@@ -28,6 +28,8 @@ type Fetch struct {
 	Inline bool
 	// Backlog says that it is none of tonight's data, and so makes way for other traffic.
 	Backlog bool
+	// Unopened says that its sender has taken too long to open its files.
+	Unopened bool
 	// Patience is how long it should take at the very most.
 	Patience time.Duration
 }
@@ -124,7 +126,7 @@ func (s *Scheduler) nextUnasked(now time.Time, allowed func(*Segment) bool) (Fet
 		if seg.state != waiting {
 			continue
 		}
-		l := s.Link(cmp.Or(seg.sender, seg.Transfer.origin))
+		l := s.linkOfSender(seg)
 		if seg.Body != nil {
 			s.unqueue(seg)
 			seg.state, seg.flight = moving, flight{}
@@ -138,8 +140,14 @@ func (s *Scheduler) nextUnasked(now time.Time, allowed func(*Segment) bool) (Fet
 	}
 }
 
+func (s *Scheduler) linkOfSender(seg *Segment) *Link {
+	return s.Link(cmp.Or(seg.sender, seg.Transfer.origin))
+}
+
 func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	t, size, from := seg.Transfer, s.likely(seg), seg.source(l)
+	unopened := s.overdue(seg)
+	seg.postponed.announced = false
 	onCredit := l.account(seg.class, size)
 	l.shareWithOpeners(seg, size)
 	if seg.Plan == nil && t.of != nil && seg.class.leads() {
@@ -156,7 +164,7 @@ func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	seg.state, seg.flight = moving, l.start(now, seg, size)
 	seg.flight.probe, seg.flight.onCredit = probe, onCredit
 	s.inbound.spend(size)
-	return Fetch{Segment: seg, From: from.Source, Backlog: seg.backlog, Patience: l.patience() << seg.Failures}
+	return Fetch{Segment: seg, From: from.Source, Backlog: seg.backlog, Unopened: unopened, Patience: l.patience() << seg.Failures}
 }
 
 // account gives the older classes that wait their share of a segment that starts. It reports whether that passes more urgent work.

@@ -52,6 +52,8 @@ type Link struct {
 		count int
 		load  int64
 	}
+	// preparing is the expected bytes of the segments that its site is preparing.
+	preparing int64
 	// credit is the bytes that late snapshots, and history, may take ahead of more urgent work.
 	credit [classes]float64
 	epoch  uint64

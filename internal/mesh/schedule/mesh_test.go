@@ -354,6 +354,10 @@ func (m *mesh) fetch(s *site, f Fetch) {
 	if m.opener != nil && m.opener.postpones(m, s, f) {
 		return
 	}
+	whole := m.opener != nil && m.opener.sendsWhole && f.Unopened
+	if whole {
+		r.size = f.Size
+	}
 	began := m.now
 	s.asked[f.Backlog] += r.size
 	r.arrive = func() {
@@ -366,7 +370,7 @@ func (m *mesh) fetch(s *site, f Fetch) {
 		delete(s.flying, f.Segment)
 		s.held[id] = struct{}{}
 		note := s.Fetched
-		if f.Segment.Segment.MayOpen() {
+		if f.Segment.Segment.MayOpen() && !whole {
 			note = s.FetchedOpened
 		}
 		note(m.now, f.Segment, r.size, m.service)

@@ -11,8 +11,7 @@ const (
 	firstReminder, lastReminder = 10 * time.Second, 40 * time.Second
 	// PreparedFor is how long after the last request a sender must go on.
 	PreparedFor = 3 * lastReminder
-	// A segment is asked for unopened once it has been awaited for as long as the links would take to get to it and carry
-	// it whole, within these bounds. Below the first, the bytes that opening saves are worth more than the time.
+	// leastAwaited and mostAwaited bound the wait for a segment's opening. Below the first, the bytes that it saves are worth more than the time.
 	leastAwaited, mostAwaited = 3 * firstReminder, 10 * time.Minute
 )
 
@@ -28,43 +27,79 @@ type heldEntry struct {
 	in *linkQueue
 }
 
+// postponement is what a segment remembers of its sender's preparing it.
+type postponement struct {
+	// times counts the answers that said so. The latest came over link.
+	times int
+	link  *Link
+	// awaited sums the waits that ended without a body. Those for a turn on a link hold nothing up, and don't count.
+	awaited time.Duration
+	// mostOwed is the most bytes that a link had to carry at any of those times, if nothing were opened.
+	mostOwed int64
+	// announced says that a body has got ready since the segment last started.
+	announced bool
+}
+
 // Postpone frees a segment's room on its link, since its sender is preparing it. It will come from NextFetch again.
 func (s *Scheduler) Postpone(now time.Time, seg *Segment) {
 	s.land(seg, 0)
-	t := seg.Transfer
+	t, p, l := seg.Transfer, &seg.postponed, seg.flight.link
+	if l == nil {
+		l = s.linkOfSender(seg)
+	}
 	t.moved, t.stuck = now, false
 	t.preparations.bytes += int64(seg.Size)
+	l.preparing += int64(seg.Size)
 	seg.state = preparing
-	if seg.postponed == 0 {
-		seg.awaited = now
-	}
-	if seg.postponed++; seg.announced {
+	p.times, p.link = p.times+1, l
+	p.mostOwed = max(p.mostOwed, l.waiting.upTo(history)+l.load+l.preparing)
+	if p.announced {
 		s.prepared(seg)
 		return
 	}
-	times := seg.postponed
-	s.at(now.Add(min(firstReminder<<min(times-1, 8), lastReminder)), func(now time.Time) {
-		if seg.state == preparing && seg.postponed == times {
-			sending := TimeFor(s.Owed()+t.preparations.bytes, s.Capacity())
-			seg.Unopened = now.Sub(seg.awaited) >= min(max(sending, leastAwaited), mostAwaited)
+	times := p.times
+	wait := min(firstReminder<<min(times-1, 8), lastReminder, max(s.awaitFor(seg)-p.awaited, time.Second))
+	s.at(now.Add(wait), func(time.Time) {
+		if seg.state == preparing && p.times == times {
+			p.awaited += wait
 			s.prepared(seg)
 		}
 	})
 }
 
+// awaitFor returns how long a segment's opening is awaited: as long as its holders' links would take to carry it whole, with all that they owed.
+func (s *Scheduler) awaitFor(seg *Segment) time.Duration {
+	holders := s.linksWhere(func(l *Link) bool {
+		from := seg.source(l)
+		return from != nil && !from.Coming
+	})
+	all := s.Owed()
+	for _, l := range s.links {
+		all += l.preparing
+	}
+	sending := max(TimeFor(seg.postponed.mostOwed, s.capacityOf(holders)), TimeFor(all, s.inbound.rate))
+	return min(max(sending, leastAwaited), mostAwaited)
+}
+
+// overdue reports whether to ask for a segment unopened. That is judged as the request starts,
+// since until then the body may get ready, and the links may turn out slower than was thought.
+func (s *Scheduler) overdue(seg *Segment) bool {
+	p := &seg.postponed
+	return p.times > 0 && !p.announced && p.awaited >= s.awaitFor(seg)
+}
+
 // noteReady takes the word of a site that it has a segment's body at hand.
 func (s *Scheduler) noteReady(seg *Segment) {
+	seg.postponed.announced = true // If the segment moves, the word has overtaken the answer.
 	if seg.state == preparing {
 		s.prepared(seg)
-	} else {
-		seg.announced = seg.state == moving // It may overtake the answer.
 	}
 }
 
 // prepared puts a postponed segment back in the queue.
 func (s *Scheduler) prepared(seg *Segment) {
 	t, p := seg.Transfer, &seg.Transfer.preparations
-	seg.announced = false
+	seg.postponed.link.preparing -= int64(seg.Size)
 	if p.bytes -= int64(seg.Size); p.bytes < maxPreparing*3/4 {
 		for _, e := range p.held {
 			if !e.stale() {
@@ -90,7 +125,7 @@ func (s *Scheduler) savedForOpening(seg *Segment, l *Link) bool {
 // holdsBack sets the first entry of a class aside, if it might add to a transfer's preparations and those are enough.
 func (q *linkQueue) holdsBack(c class, e entry) bool {
 	p := &e.seg.Transfer.preparations
-	if p.bytes < maxPreparing || e.seg.postponed > 0 || !e.seg.Segment.MayOpen() {
+	if p.bytes < maxPreparing || e.seg.postponed.times > 0 || !e.seg.Segment.MayOpen() {
 		return false
 	}
 	p.held = append(p.held, heldEntry{q.queues[c].pop(), q})

@@ -62,8 +62,6 @@ type Segment struct {
 	// that could not be unpacked, for which its bases may be to blame.
 	Failures int
 	Plain    bool
-	// Unopened says that its sender has taken too long to open its files.
-	Unopened bool
 
 	state   state
 	page    int
@@ -81,12 +79,8 @@ type Segment struct {
 	version int
 	flight  flight
 	// arrived says that its body has come. One that is pushed lands before that.
-	arrived bool
-	// postponed counts the times that its sender was preparing it. announced says that a body is ready although it still moves.
-	postponed int
-	announced bool
-	// awaited is when it was first postponed.
-	awaited time.Time
+	arrived   bool
+	postponed postponement
 	// leastMark is the least of its marks, once they have been read.
 	leastMark uint64
 }
