@@ -56,12 +56,12 @@ func (c *zstdCodec) weight() int           { return c.Weight() + cap(c.written) 
 const startCost = 1 << 20
 
 func (c *zstdCodec) recipe(ctx context.Context, k *kitchen, data []byte) (best []byte, err error) {
-	// Guesses that begin alike mostly differ in their jobs, and there are two kinds of those.
+	// Guesses that pass the same trials mostly differ in their jobs, and there are two kinds of those.
 	const mostMisses, headers = 4, 64
 	guesses, misses := c.Guesses(k.encoders), 0
 	zstandard.Prefer(guesses, k.right)
 	for _, g := range guesses {
-		if err := k.spend(ctx, startCost+zstandard.TrialCost); err != nil {
+		if err := k.spend(ctx, startCost+c.Trial()); err != nil {
 			return nil, err
 		}
 		if !c.Begins(ctx, g, data) {
@@ -77,12 +77,13 @@ func (c *zstdCodec) recipe(ctx context.Context, k *kitchen, data []byte) (best [
 		if len(recipe) < c.Size/2 && (best == nil || len(recipe) < len(best)) {
 			best, k.right = recipe, g
 		}
-		if len(c.Content) > zstandard.TrialCost*mostMisses {
+		if len(c.Content) > zstandard.LongestTrial {
 			misses++
 		}
 		if len(recipe) <= headers+c.Size/256 || misses == mostMisses {
 			break
 		}
+		c.Missed(c.written, data)
 	}
 	if best == nil {
 		return nil, errUnlike

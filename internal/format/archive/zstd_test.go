@@ -2,8 +2,10 @@ package archive
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os/exec"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -62,6 +64,36 @@ func TestZstdTakesLittleMoreThanTheChange(t *testing.T) {
 			through(t, nil, "zstd", "-V")
 			now := c.pack(t, rows(c.size, 20)[:c.size])
 			if sent, left := send(t, now, [][]byte{c.pack(t, rows(c.size, 0)[:c.size])}, c.chunks, false); sent > len(now)/16 {
+				t.Errorf("a file of %d bytes took %d, of which %d were not opened", len(now), sent, left)
+			}
+		})
+	}
+}
+
+// On such words, levels 9 to 12 write the same first block.
+func TestZstdLevelsThatBeginAlikeAreToldApart(t *testing.T) {
+	table := func(changed int) (b []byte) {
+		rng := rand.New(rand.NewPCG(1, 0))
+		words := make([]string, 3000)
+		for i := range words {
+			words[i] = strconv.FormatUint(rng.Uint64()>>(24+8*rng.IntN(4)), 16)
+		}
+		for id := 0; len(b) < 9<<20; id++ {
+			if b = strconv.AppendInt(b, int64(id), 10); id%10_000 == changed {
+				b = append(b, " changed"...)
+			}
+			for range 9 {
+				b = append(append(b, ' '), words[rng.IntN(len(words))]...)
+			}
+			b = append(b, '\n')
+		}
+		return b
+	}
+	for _, level := range []string{"-10", "-11", "-12"} {
+		t.Run(level, func(t *testing.T) {
+			t.Parallel()
+			now := through(t, table(0), "zstd", "-q", level)
+			if sent, left := send(t, now, [][]byte{through(t, table(1), "zstd", "-q", level)}, 1000, false); sent > len(now)/16 {
 				t.Errorf("a file of %d bytes took %d, of which %d were not opened", len(now), sent, left)
 			}
 		})

@@ -55,16 +55,39 @@ func Prefer(guesses []Guess, right Guess) {
 	slices.SortStableFunc(guesses, func(a, b Guess) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
-// TrialCost is about the content that Begins compresses.
-const TrialCost = 2 << 20
+// LongestTrial bounds the content that Begins compresses.
+const LongestTrial = 8 << 20
 
-// Begins reports whether a guess may be right, by the piece's first block. data are the bytes from which it was opened.
+// Trial returns how much content Begins compresses.
+func (p *Piece) Trial() int { return p.trialOf(p.lastTelling) }
+
+func (p *Piece) trialOf(block int) int { return len(p.from.History) + (block+2)*maxBlock + lookAhead }
+
+// Begins reports whether a guess may be right, by the piece's telling blocks. data are the bytes from which it was opened.
 func (p *Piece) Begins(ctx context.Context, g Guess, data []byte) bool {
-	trial := len(p.from.History) + 2*lookAhead
-	if len(p.Content) <= trial || p.head.single {
+	if len(p.Content) <= p.Trial() || p.head.single {
 		return true // The size chooses the tables, and there is little to save.
 	}
 	g.Mode &^= Sized
-	out, err := g.Encoder.Run(ctx, nil, g.Setting, p.Content[:trial])
-	return err == nil && bytes.Contains(out, data[p.first[0]:p.first[1]])
+	out, err := g.Encoder.Run(ctx, nil, g.Setting, p.Content[:p.Trial()])
+	return err == nil && !slices.ContainsFunc(p.telling, func(at [2]int) bool { return !bytes.Contains(out, data[at[0]:at[1]]) })
+}
+
+// Missed takes what a wrong guess has written. The first block that this lacks becomes a telling one, if it is within a trial's reach.
+// Neighbouring levels often write the same first block, and so would all be run in full.
+func (p *Piece) Missed(written, data []byte) {
+	if len(p.telling) == 0 {
+		return
+	}
+	start := p.telling[0][0]
+	ends, _ := blockEnds(data[start:])
+	for i, from := 0, start; i < len(ends) && p.trialOf(i) < min(len(p.Content), LongestTrial); i++ {
+		to := start + ends[i]
+		var found bool
+		if _, written, found = bytes.Cut(written, data[from:to]); !found {
+			p.telling, p.lastTelling = append(p.telling, [2]int{from, to}), max(p.lastTelling, i)
+			return
+		}
+		from = to
+	}
 }

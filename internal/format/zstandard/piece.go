@@ -67,8 +67,9 @@ type Piece struct {
 	// head is that of its first frame, and whole says that it has all of that.
 	head  header
 	whole bool
-	// first is where that frame's first block lies in the piece.
-	first [2]int
+	// telling is where the blocks lie by which guesses are tried, beginning with that frame's first. lastTelling is the number of the furthest.
+	telling     [][2]int
+	lastTelling int
 
 	decoder *zstd.Decoder
 	trial   *Piece
@@ -77,7 +78,7 @@ type Piece struct {
 // Open fills p with the content of data, which are a file's bytes from a Point on. What is not valid has no content.
 func (p *Piece) Open(data []byte, from Point, limits Limits) {
 	p.Content, p.Size, p.from = append(p.Content[:0], from.History...), 0, from
-	p.head, p.whole, p.first = header{Frame: from.Frame}, false, [2]int{}
+	p.head, p.whole, p.telling, p.lastTelling = header{Frame: from.Frame}, false, p.telling[:0], 0
 	p.End = from
 	for frames := 0; !p.End.Lost && p.Size < min(limits.Until, len(data)) && p.own() < limits.Content; {
 		h, ok := header{Frame: from.Frame}, from.WindowLog >= minWindowLog && from.WindowLog <= maxWindowLog
@@ -135,7 +136,7 @@ func (p *Piece) frame(data []byte, f Frame, limits Limits) {
 	if len(ends) == 0 {
 		return
 	}
-	p.first = [2]int{start, start + ends[0]}
+	p.telling = append(p.telling[:0], [2]int{start, start + ends[0]})
 	// job is a place where one would begin. It is tried once a window of content follows it, since no block reaches back further.
 	var job, enough *mark
 	tryJob := func() bool {
