@@ -9,7 +9,7 @@
 **Fix:**
 
 - A program that neither reads nor writes for 20 s is dropped for an hour, and `status` warns of it. The node does not wait for it to die.
-- The receiving site asks for a segment unopened once it has waited as long as its links would have taken for it and for all that they owe, but at least 30 s and at most ten minutes. The sender then ends the work. That also covers hangs of other kinds.
+- The receiving site asks for a segment unopened once it has waited as long as its links would have taken for it and for all that they owe, but at least 30 s and at most ten minutes. The sender then ends the work. That also covers hangs of other kinds. At first that time was [reckoned far too short](opening-is-given-up-too-soon.md).
 - A node has at most 1,024 preparations. A search for bases gets 2.5 s.
 - Surveys and the routes that wait to be opened now count against the budget. A segment of zstd is charged 320 MiB and not 200, since the program took 50, 94 and 131 MB at levels 3, 9 and 12.
 
