@@ -70,7 +70,7 @@ func TestZstdTakesLittleMoreThanTheChange(t *testing.T) {
 	}
 }
 
-// On such words, levels 9 to 12 write the same first block.
+// On such words, neighbouring levels write the same first block.
 func TestZstdLevelsThatBeginAlikeAreToldApart(t *testing.T) {
 	table := func(changed int) (b []byte) {
 		rng := rand.New(rand.NewPCG(1, 0))
