@@ -49,3 +49,5 @@ The new program is 2550d111 with the fixes of that deadline and of [zstd's level
 The medians of both nights are equal, and backups beside a collection are no slower at the median. Three things are worse, and three runs can't say by how much: a small backup alone takes 0.3 ms more, the compressed night's slowest first copies come 1 to 2 s later, and one compressed night took twice as long.
 
 **The night of 36 s is not explained.** It sent the usual bytes with the usual processor time, so a few snapshots waited. A segment that is being opened is asked for again after 10 s and after 30 s, which would fit a lost announcement or an opening that hung. 0.6 has the same reminders. One traced night on four busy cores showed neither: it took 45.8 s and 41 MB, its last segment had been 32 s in the opening, and one request was for an unopened segment.
+
+A second traced night shared those four cores with other tests. It took 69.8 s and 84 MB, and twelve requests for nine segments were for their unopened form. So starved openers still meet the deadline, as they should once sending is quicker. But the deadline goes by a segment's expected size, which discounts chunks that have a base: one of 273 KiB took 959 KiB whole. That is not mended. Neither night has a run of 0.6 beside it, so **the starved pairs above have not been repeated with the fix.**
