@@ -116,9 +116,13 @@ It made 10,152 backups, about 7,000 snapshots of buckets and 233 faults. Nothing
 | 1,232 | 9,800 | 90 | **163** | Beside that rebuild, and cut off for a while |
 | 1,759 | 13,200 | 60 | 90 | It fetched for 28 s, or 470 a second. The hosts stopped after 41 s |
 
+The same seed then ran on 24786bab, with the eight cores to itself, **until I stopped it after 15 minutes.** It made 8,315 backups and 169 faults. The checker's only two violations were reads at the moment of the stop.
+Six rebuilds took 47 to 102 s. The one with the fewest faults replayed for 21 s, and fetched 5,000 snapshots in the next 21.
+**The seventh was late:** at the stop it had run for 138 s, and still lacked 6,600 of 8,600. Its replay took 70 s. In the next 55 it listed only 400 backups, while its links were cut again and again, a node was drained at each other site, and one of those was destroyed. I did not trace that. The first halvings probably started over after each cut.
+
 ## What stands in the way
 
-- **The replay of records is now the longer half:** 43% of a busy rebuild here, and 50 to 60 s in the drill, for 75,000 records or more. Nothing can be fetched meanwhile, since half a history says nothing of what is still kept.
+- **The replay of records is now the longer half:** 43% of a busy rebuild here, and 55 to 90 s of the drill's later rebuilds, with their faults. Nothing can be fetched meanwhile, since half a history says nothing of what is still kept.
 - **A snapshot costs 4 to 5 ms, or three times its least.** The rest has no item over a tenth: Go's collector 0.45 ms, a second comparison at the gate 0.1, reading entries of the catalog 0.15, the report's figures 0.15, the holder's compressing of blocks that it then expands 0.1, and the snapshots that halve long gaps 0.15.
 - **The first halvings are few and follow one another.** A dataset of 1,000 takes four rounds before its first batch: 3 s at rest, and 10 to 15 in the drill. A chain of every 128th snapshot would save them, but each of those would be a delta against the far ends.
 - **While no holder is in reach, each snapshot is checked alone before it is parked.** A cut of 10 s made 9,000 checks, which took 4.4 s of the leader's processors.
