@@ -39,6 +39,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [proof-of-idleness](proof-of-idleness.md) | A lease from the kernel before a disk is replaced |
 | [bitmaps-for-one-run](bitmaps-for-one-run.md) | Trusting a bitmap for one run of QEMU |
 | [after-at-a-terminal](after-at-a-terminal.md) | A session and a terminal for the `after` script |
+| [dead-runs](dead-runs.md) | Ending the hooks of a run that has died |
 | [clones](clones.md) | Telling a host from its clones |
 | [latest-of-many](latest-of-many.md) | What `latest` means among several hosts or datasets |
 | [three-answers](three-answers.md) | One selection of snapshots, which may answer that it can't tell |
@@ -145,6 +146,9 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [aged-catalog](aged-catalog.md) | Thousands of elections, a mass expiry's pace, and the report during a return |
 | [bases-by-content](bases-by-content.md) | Samples of chunks, and old versions of renamed compressed files |
 | [catching-up](catching-up.md) | What limits a returning site's reading of missed records |
+| [reading-a-backlog](reading-a-backlog.md) | A pipeline for missed records, and links that keep abreast |
+| [tonight-first](tonight-first.md) | Holding missed snapshots, and keeping them out of tonight's queues |
+| [batches-of-snapshots](batches-of-snapshots.md) | Planning, checking and listing many small snapshots at once |
 | [first-slow-night](first-slow-night.md) | The blind first second on links that have slowed, and whole fleets of compressed data |
 | [cheaper-records](cheaper-records.md) | Hand-written codecs, reading ahead, and the night of a return |
 | [placement](placement.md) | Which site fetches, keeps and drops what, and the race behind each rule |
@@ -203,6 +207,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [full-counts](full-counts.md) | Two runs at Halvard's counts, and what broke |
 | [falling-behind](falling-behind.md) | Four faults that only 50 million names on four cores showed |
 | [separate-machines](separate-machines.md) | Halvard's nights, and growth, on separate machines |
+| [return-at-full-counts](return-at-full-counts.md) | A return after twelve nights, to its end, on 31 machines |
+| [nights-beside-0.6](nights-beside-0.6.md) | Whether the fixes have slowed the nights |
 | [four-sites-apart](four-sites-apart.md) | Four writing sites through a cut, on 48 machines |
 | [aged-store](aged-store.md) | A store of 2.7 billion chunks that is written offline, and its collections |
 | [simulation](simulation.md) | A simulation that runs the real program |

@@ -397,3 +397,8 @@ The tests of stamps are new in this release. They now give a clone its original'
 `TestALongLineOfOneDatasetIsFetchedSeveralAtATime` now has its holder refuse batches, since one plan would otherwise bring the whole line. It asserts the same of the snapshots that go alone. A model that did not write the change found it as strict for those.
 
 `TestNoCheckLetsAFolderFromBeforeARebuildBeWiped` and `TestADiskWithAnEarlierLineageIsNotDrained` took for granted that one small backup puts shards on every node's disk. On one starved core, 5 of 64 disks had none, and such a disk rightly may be wiped. They now back up until every disk has a volume, and demand the same of the checks. A model that did not write the change read it and found it as strict: only the set-up differs, and the added backups reach the other site, so there is still exactly one only copy.
+
+`TestAReturningSiteReadsItsRecordsBeforeItFetches` replaces a script that depended on the machine's speed. It is narrower: the order of tonight's snapshots is now checked only in the scheduler's simulation, and not on real processes. Its threshold went from nine tenths of the records to three quarters when the hold came to end earlier.
+A model that wrote none of them read that test, the look for rot, the tests of stamps and three new tests of backlogs, and found that each still fails for its bug. The tests of stamps no longer demand that a single machine keeps its identity, only that it never counts as cloned.
+
+The scripts `restore-hosts-shell-wildcard`, `-long-wildcard` and `-not-deleted` now expect exit 3 where the command guesses, and the script of a fenced host without its cache accepts a deleted folder that comes back if it is named with exit 3. No second reader has judged those.

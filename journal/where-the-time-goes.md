@@ -69,6 +69,38 @@ Computing is not in the way at this size. The nodes used 171 to 180 s for the re
 **What was not run.** The real columns are smaller than those of 0.5, so that six runs fitted into ten minutes of a quiet machine. Fixed delays weigh more in them: alone, the night ends 3 s after its limit, where that of 0.5 ended 6 s after.
 I tried `--real 10m --scale 0.5 --cubic 8` twice on about two cores, and neither run got past its first backups. 120 hosts at once starved the 24 nodes until they took each other for down, and a backup was refused.
 
+## A return on 31 machines
+
+This is [the return at full counts](return-at-full-counts.md): sites of twelve, three, three and twelve machines with 4 cores, 12,000 hosts and 684,000 snapshots, of tiny chunks. Each column is one run.
+
+| | The records, at 4cdaa744 | At 31182707 | At 6d2bccc4, beside a slow leader | The data without caps, at c914ad3a |
+|---|---|---|---|---|
+| **It took** | **245 s** | **48 s** | **113 s** | **180 s** |
+| **The limit** | 37 s | 37 s | 37 s | 68 s |
+| Over the limit | 6.6 | 1.3 | 3.1 | 2.6 |
+| Singapore had half, 90% and all, s | 128, 230, 245 | 24, 42, 48 | 46, 97, 113 | 112, 165, 180 |
+| The other sites had all, s | 31 | 33 | 22 | About 80 |
+| Half, 90% and all of the nodes had applied it, s | 248, 248, 249 | 55, 56, 56 | | 175, 181, 181 |
+| A commit's p50 and p99 at Singapore that night, s | 0.34, 10.8 | 0.06, 0.53 | | |
+| *Singapore's processors were* | | | *in the first minute* | |
+| computing | 27% | 46% | 28% | 37% |
+| sending, in the kernel and the tunnels | 4% | 5% | 3% | 10% |
+| waiting for a disk | 1% | 1% | 1% | 1% |
+| taken by other tenants | 6% | 4% | 7% | 5% |
+| idle | 62% | 44% | 61% | 47% |
+| Its leader was busy or taken | 92% | 72% | 92% | 90% |
+| *The backlog of records was* | Not counted | | | |
+| being applied | | 44% | 14% | |
+| on its way through the log | | 23% | 38% | |
+| waiting for slow nodes | | 23% | 47% | |
+| resting for commits | | 4% | 0 | |
+
+**How the limits were counted.** For the records it is one applier's time, at the 340 µs that a snapshot takes on an undisturbed machine here. For the data it is the processor time that Singapore's nodes used, over their 48 cores, so it is a limit for this code and not for the hardware. The links would need 3 s.
+The shares come from each machine's counters every 2 s, and from the log of the node that took the records.
+
+**Why the last were last.** There was no long tail: a site's nodes apply the same log, and ended within seconds of each other. Singapore was last because it had three times the others' work, at the pace of its slowest machine.
+The machines mostly waited, in the first and third columns for a leader that had half a machine. [The entry](return-at-full-counts.md#what-stands-in-the-way) says what stands in the way. [A rebuild](batches-of-snapshots.md#where-the-time-went) has its own table.
+
 ## Four sites on 49 machines
 
 This is [the run with tiny chunks](four-sites-apart.md): four sites of twelve machines with 8 cores, 12,000 hosts, and up to 684,000 snapshots. **It is not the full size.** The cores that it could have allowed nights of 11.4 million chunks, on 166 million.

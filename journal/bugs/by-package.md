@@ -183,6 +183,7 @@
 ## internal/cli
 
 - [Ambiguous lengths and dates ended data](age-limit-takes-months-for-minutes.md)
+- [`forget --dry-run` of a large selection missed datasets that it would empty](dry-run-misses-an-emptied-dataset.md)
 - [A job's dump that the site had lost was blamed on the hook, and was not tried again](dump-that-the-site-lost-is-not-retried.md)
 - [A hangup makes `backup --stdin` save half a dump](hangup-saves-half-a-piped-dump.md)
 - [An interrupted `lock` or `forget` did not say that it had done a part](interrupted-lock-does-not-say-what-it-locked.md)
@@ -200,6 +201,10 @@
 ## internal/config
 
 - [Renewing a profile drops its ACL](renewal-drops-acl-of-profile.md)
+
+## internal/format/archive
+
+- [A dump from zstd at levels 10 to 12 could cross whole every night](zstd-at-level-12-crosses-whole.md)
 
 ## internal/format/manifest
 
@@ -579,10 +584,14 @@
 
 - [`TestANodeIsRevokedByItsKeyAtASiteThatIsCutOffFromIt` failed by chance](added-node-is-used-before-it-runs.md)
 - [A backlog on one link delayed the copies on all others](backlog-delays-copies-on-other-links.md)
+- [A batch stayed on a slow link](batch-stays-on-a-slow-link.md)
+- [A batch could store a chunk as a patch on another host's](batch-stores-patches-across-hosts.md)
+- [A busy site was rebuilt at 120 snapshots a second](busy-site-is-rebuilt-too-slowly.md)
 - [A file list that many hosts share crossed the link once for each of them](equal-manifests-cross-for-each-host.md)
 - [At a full site, collection fills the last room and the reserve with other sites' file lists, and then frees nothing whatever is forgotten.](file-lists-wedge-a-full-site.md)
 - [A transfer that began between two ticks opened no compressed files](first-fetch-after-a-pause-opens-nothing.md)
 - [A gzip dump crossed the link whole each night if the host also had a frequent job](frequent-job-makes-dump-cross-whole.md)
+- [Tonight's backup waited behind a batch of missed snapshots](fresh-snapshot-waits-behind-a-batch.md)
 - [A site that took no copies promised to catch up in milliseconds, and downloaded data only to drop it](full-site-promises-catch-up.md)
 - [A full site never takes the snapshot that would make room if its files compress well, so it stays behind and the policy expires nothing at any site.](full-site-refuses-compressible-replacement.md)
 - [A full site showed a backlog of 32 KiB while it lacked 40 MB](full-site-understates-its-backlog.md)
@@ -679,6 +688,7 @@
 - [A `zstd` that hung at a sending site stopped its copies of compressed files for hours](hung-zstd-stops-copies.md)
 - [When the very newest snapshot was out of reach, the newest that could be had was fetched as history](newest-in-reach-comes-last.md)
 - [A newest snapshot waited for an older one on a slow link, although it had arrived over a fast one](newest-waits-for-slow-site.md)
+- [Compressed files crossed a slow link whole, although opening them would have been quicker](opening-is-given-up-too-soon.md)
 - [On a slow link a long file list was fetched again and again, and its snapshot never arrived](plan-never-arrives.md)
 - [A file list stayed on a very slow link although a fast site had come to hold the snapshot](plan-stays-on-slow-link.md)
 - [Sites that mended each other's damage ignored link limits](remains-ignore-link-limits.md)
@@ -798,6 +808,7 @@
 
 ## internal/site/consensus
 
+- [A backlog of records buried a slow leader](a-backlog-of-records-buries-a-slow-leader.md)
 - [A restart of a whole site waited for the node that lagged most](cold-start-waits-for-a-laggard.md)
 - [Rot in `consensus/` ended the node with a Go panic](damaged-consensus-file-panics.md)
 - [Empty founders started a grown site afresh](empty-founders-reset-a-grown-site.md)
@@ -1048,6 +1059,7 @@
 
 - [Two followers that could not reach each other stopped all collection](broken-link-stops-gc.md)
 - [A bucket that was in use kept the remains of lost packs, so a drain never ended](busy-bucket-keeps-remains-and-stops-drain.md)
+- [A busy site was rebuilt at 120 snapshots a second](busy-site-is-rebuilt-too-slowly.md)
 - [A collection could copy one chunk twice](collection-copied-a-chunk-twice.md)
 - [A drain waited for the next collection](drain-waits-for-needless-remains.md)
 - [A node that took no shards counted as full](draining-node-lets-gc-ignore-pins.md)
@@ -1105,6 +1117,7 @@
 - [Ransomware that renamed a job's sources got no flag at a site that is no keeper](ransomware-at-a-non-keeper-is-not-flagged.md)
 - [When the site that runs the policies is rebuilt, it expires the last good import, which it had kept, for encrypted backups.](rebuild-expires-late-import.md)
 - [An empty backup at a site that did not know the dataset counted as good](rebuilt-site-misses-shrunken.md)
+- [A stall of a few seconds left verdicts pending for minutes](stalled-review-leaves-verdicts-pending.md)
 - [A backup that could not be compared counted as good](uncompared-ransomware-passes-for-judged.md)
 - [A wildcard's job that had lost nearly everything was not flagged](wiped-wildcard-job-passes-for-restored.md)
 
@@ -1627,6 +1640,7 @@
 - [The last backups of a filling site got only one spare, and kept it](last-data-survives-one-node.md)
 - [Rot in a page of checksums made repair give up intact data](rot-in-different-pages-loses-data.md)
 - [The look for rot under a small backup read only one copy](small-backup-confirmed-on-rotten-parity.md)
+- [A dump from zstd at levels 10 to 12 could cross whole every night](zstd-at-level-12-crosses-whole.md)
 
 ## test/grey-failures
 
@@ -1721,7 +1735,6 @@
 
 - [While a snapshot's file list was lost, a site freed no data of its host, not even of later backups](lost-locked-snapshot-keeps-garbage.md)
 - [A rebuilt site refused all of S3 while any third site was away](rebuilt-site-refuses-buckets-while-a-third-is-away.md)
-- [A dump from zstd at levels 10 to 12 can cross whole every night](zstd-at-level-12-crosses-whole.md)
 
 ## test/lab/checker
 
